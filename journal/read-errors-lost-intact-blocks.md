@@ -9,3 +9,5 @@ A log now indexes its kept files. It copies their records back at each start and
 My first design trusted every kept file. Version 3 wrote such files too, could store forged blocks, and its upgrade erased those only from the segments. Files with the old name are therefore only [searched and verified](records-behind-damage.md). A file that the log may trust has a new name, which an erasure revokes.
 
 The tests are in `height_log_salvage.rs`. The simulator no longer excuses the records of a replaced file, or an exit at an unreadable last segment. The cost is a read of each kept file every 30 s while one of its heights stays missing.
+
+Two findings followed. `archive_with_unverified_blocks_survives_a_kill_at_each_write` failed on the first commit, because a torn tail in `import/` stayed as a kept file; the upgrade now removes it once it is superseded. And a tester damaged a segment's inode on ext4, whose `EBADMSG` did not count as a failed read, so nothing repaired those blocks. Such a name can be neither linked nor replaced, so the repair uses a new one, and takes the old file back after `fsck`. `repairs_a_segment_with_a_damaged_inode_under_another_name` tests that.

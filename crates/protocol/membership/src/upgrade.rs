@@ -40,7 +40,9 @@ impl Upgrade {
 
     /// Returns the version that the signals alone select for `height`, from the tip's on.
     pub fn get_version(&self, height: Height) -> u32 {
-        self.version + u32::from(self.activation_height.is_some_and(|first| first <= height))
+        // The decoder calls this before any hash has authenticated `version`.
+        self.version
+            .saturating_add(self.activation_height.is_some_and(|first| first <= height).into())
     }
 
     pub(crate) fn accepts_signal(&self, validator: ValidatorId, version: u32) -> bool {

@@ -128,6 +128,7 @@ impl State {
         let Preamble { chain_id, header, receipt_root, summary, membership, history } = preamble;
         check_match(chain_id == expected_id, "chain_id")?;
         check_match(membership.compute_hash() == summary.membership_hash, "membership summary")?;
+        check_match(history.get_root() == summary.history, "history")?;
         let time = if summary.extension.is_some() {
             let deferrals = decode(&read_preamble(&mut reader, MAX_PREAMBLE_BYTES)?)?;
             ChainTime::from_deferrals(header.timestamp_ms, deferrals)
@@ -135,6 +136,8 @@ impl State {
             ChainTime::new(header.timestamp_ms)
         };
         let membership: Membership = decode(&read_bytes(&mut reader, membership.size_bytes)?)?;
+        // Only the decoder, its consistency checks and the hash see an unauthenticated membership.
+        check_match(membership.compute_hash() == summary.membership_hash, "membership")?;
         let ledger = Ledger::read_snapshot(&mut reader, &summary.ledger, summary.get_roots())?;
         check_match(reader.read(&mut [0])? == 0, "length")?;
         check_match(ledger.get_height() == header.height, "ledger height")?;

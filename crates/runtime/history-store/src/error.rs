@@ -15,11 +15,18 @@ pub enum HistoryStoreError {
     Request { name: String, cause: RequestError },
     #[error("the history object {name} is invalid: {cause}")]
     InvalidObject { name: String, cause: String },
+    #[error("the node's genesis is not published, because its files do not verify: {cause}")]
+    InvalidGenesis { cause: String },
     #[error("a history URL must start with http://, https:// or file:///")]
     InvalidUrl,
 }
 
 impl HistoryStoreError {
+    /// Returns whether a read failed, which shows nothing about the object.
+    pub fn is_unavailable(&self) -> bool {
+        matches!(self, Self::Storage(_) | Self::Request { .. })
+    }
+
     pub(crate) fn reject_object(name: &str, cause: impl ToString) -> Self {
         Self::InvalidObject { name: name.to_owned(), cause: cause.to_string() }
     }

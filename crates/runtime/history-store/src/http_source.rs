@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use dervanta_http_client::{RequestError, create_http_client_builder, read_body_within};
 use reqwest::header::RANGE;
-use reqwest::{Client, StatusCode, Url};
+use reqwest::{Client, Response, StatusCode, Url};
 use tokio::runtime::Handle;
 
 use crate::ObjectSource;
 use crate::error::{HistoryStoreError, Result};
+use crate::layout::MANIFEST_FILE_NAME;
 
+/// The limit for the headers of a response. Its body gets further time by its size.
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A slower server times out, so that the next source gets its turn.
 const MIN_BYTES_PER_SECOND: u64 = 256 << 10;
@@ -31,12 +33,12 @@ impl HttpSource {
         Ok(Self { base_url, client: builder.build().expect("the settings are valid"), runtime })
     }
 
-    async fn fetch_range(
+    async fn request_range(
         &self,
         name: &str,
         offset: u64,
         size_bytes: usize,
-    ) -> std::result::Result<Option<Vec<u8>>, RequestError> {
+    ) -> std::result::Result<Response, RequestError> {
         let mut url = self.base_url.clone();
         url.path_segments_mut()
             .expect("an HTTP URL has a path")
@@ -45,12 +47,38 @@ impl HttpSource {
         let last_offset = offset.saturating_add(size_bytes.saturating_sub(1) as u64);
         let timeout = BASE_TIMEOUT + Duration::from_secs(size_bytes as u64 / MIN_BYTES_PER_SECOND);
         let request = self.client.get(url).header(RANGE, format!("bytes={offset}-{last_offset}"));
-        let response = request.timeout(timeout).send().await?;
+        let response = tokio::time::timeout(BASE_TIMEOUT, request.timeout(timeout).send()).await;
+        let cause = || format!("no response arrived within {BASE_TIMEOUT:?}");
+        Ok(response.map_err(|_| RequestError::InvalidResponse(cause()))??)
+    }
+
+    /// Returns whether the server now supplies the manifest of the chain that has the object `name`.
+    async fn check_access(&self, name: &str) -> bool {
+        let chain_id = name.split('/').next().unwrap_or_default();
+        let manifest_name = format!("{chain_id}/{MANIFEST_FILE_NAME}");
+        name != manifest_name
+            && (self.request_range(&manifest_name, 0, 1).await)
+                .is_ok_and(|response| response.status().is_success())
+    }
+
+    async fn fetch_range(
+        &self,
+        name: &str,
+        offset: u64,
+        size_bytes: usize,
+    ) -> std::result::Result<Option<Vec<u8>>, RequestError> {
+        let response = self.request_range(name, offset, size_bytes).await?;
         match (response.status(), offset) {
             (StatusCode::PARTIAL_CONTENT, _) | (StatusCode::OK, 0) => {
                 Ok(Some(read_body_within(response, size_bytes).await?.into()))
             }
             (StatusCode::NOT_FOUND, _) => Ok(None),
+            // A bucket that its readers may not list answers so for an absent object.
+            (StatusCode::FORBIDDEN, _) if self.check_access(name).await => Ok(None),
+            (status, _) if status.is_redirection() => Err(RequestError::InvalidResponse(format!(
+                "the server redirects with status {status}, and redirects are not followed; use the \
+                 store's final URL"
+            ))),
             (StatusCode::RANGE_NOT_SATISFIABLE, _) => Ok(Some(Vec::new())),
             (status, _) => Err(RequestError::InvalidResponse(format!(
                 "a range request got status {status}; expected 206"

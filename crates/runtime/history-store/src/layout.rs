@@ -1,16 +1,19 @@
 //! The names of a store's objects, and the positions of the records in them.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use dervanta_membership::MAX_BLOCK_BYTES;
 use dervanta_storage::MAX_HEIGHT_RECORD_BYTES;
-use dervanta_types::{ChainId, DrawId, Height};
+use dervanta_types::{ChainId, DrawId, Height, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 /// Number of heights in a segment. The first segment starts at height 1.
 pub const SEGMENT_HEIGHT_COUNT: u64 = 64;
+pub(crate) const MANIFEST_FILE_NAME: &str = "manifest.json";
 const SEGMENTS_PER_DIRECTORY: u64 = 1000;
 const DRAWS_PER_DIRECTORY: u64 = 1000;
+const BONDS_PER_DIRECTORY: u32 = 1000;
 const MAX_HISTORY_RECORD_BYTES: usize = 1 << 20;
 /// Headers and certificates add less than this to a block's body.
 const MAX_BLOCK_OVERHEAD_BYTES: usize = 4 << 20;
@@ -27,7 +30,7 @@ pub enum RecordKind {
 }
 
 impl RecordKind {
-    const ALL: [Self; 3] = [Self::Block, Self::Results, Self::HistoryRecord];
+    pub(crate) const ALL: [Self; 3] = [Self::Block, Self::Results, Self::HistoryRecord];
 
     /// Returns the size that no valid record of this kind exceeds.
     pub fn get_max_bytes(self) -> usize {
@@ -58,6 +61,10 @@ impl Segment {
         Height((self.index + 1).saturating_mul(SEGMENT_HEIGHT_COUNT))
     }
 
+    pub fn get_heights(self) -> RangeInclusive<u64> {
+        self.get_first_height().0..=self.get_last_height().0
+    }
+
     /// Returns the name of the object that has every record.
     pub fn format_name(self, chain_id: &ChainId) -> String {
         self.format_name_with(chain_id, "segment")
@@ -77,8 +84,7 @@ impl Segment {
     }
 
     pub fn iter_records(self) -> impl Iterator<Item = (Height, RecordKind)> {
-        let heights = self.get_first_height().0..=self.get_last_height().0;
-        heights.flat_map(|height| RecordKind::ALL.map(|kind| (Height(height), kind)))
+        self.get_heights().flat_map(|height| RecordKind::ALL.map(|kind| (Height(height), kind)))
     }
 }
 
@@ -91,15 +97,15 @@ pub(crate) fn format_genesis_name(chain_id: &ChainId, file_name: &str) -> String
 }
 
 pub(crate) fn format_draw_name(chain_id: &ChainId, id: DrawId) -> String {
-    format!("{chain_id}/draws/{:09}/{:012}.json", get_draw_directory_index(id), id.0)
+    format!("{chain_id}/draws/{:09}/{:012}.json", id.0 / DRAWS_PER_DIRECTORY, id.0)
 }
 
-pub(crate) fn get_draw_directory_index(id: DrawId) -> u64 {
-    id.0 / DRAWS_PER_DIRECTORY
+pub(crate) fn format_bond_name(chain_id: &ChainId, id: ValidatorId) -> String {
+    format!("{chain_id}/bonds/{:07}/{:010}.json", id.0 / BONDS_PER_DIRECTORY, id.0)
 }
 
 pub(crate) fn format_manifest_name(chain_id: &ChainId) -> String {
-    format!("{chain_id}/manifest.json")
+    format!("{chain_id}/{MANIFEST_FILE_NAME}")
 }
 
 /// The only object that is replaced. It lets a reader find objects without a listing.

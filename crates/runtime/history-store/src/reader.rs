@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dervanta_storage::StoragePath;
-use dervanta_types::{ChainId, DrawId, Height, SNAPSHOT_CHUNK_BYTES};
+use dervanta_types::{ChainId, DrawId, Height, SNAPSHOT_CHUNK_BYTES, ValidatorId};
 use reqwest::Url;
 use tokio::runtime::Handle;
 
 use crate::error::{HistoryStoreError, Result};
 use crate::layout::{
-    Segment, format_draw_name, format_genesis_name, format_manifest_name, format_snapshot_name,
+    Segment, format_bond_name, format_draw_name, format_genesis_name, format_manifest_name,
+    format_snapshot_name,
 };
 use crate::record_file::{read_record, read_record_indices};
 use crate::{HttpSource, ObjectSource, RecordKind, StoreManifest};
@@ -18,7 +19,7 @@ use crate::{HttpSource, ObjectSource, RecordKind, StoreManifest};
 /// A manifest of this size lists over a million snapshots.
 const MAX_MANIFEST_BYTES: usize = 16 << 20;
 pub(crate) const GENESIS_PART_BYTES: usize = 4 << 20;
-const MAX_DRAW_BYTES: usize = 32;
+const MAX_HEIGHT_OBJECT_BYTES: usize = 32;
 const MAX_DESCRIPTOR_BYTES: usize = 16 << 20;
 
 /// One chain's objects in a store. Every read blocks.
@@ -67,10 +68,18 @@ impl HistoryStore {
 
     /// Returns the height at which the draw `id` finished, or `None` if that is not published.
     pub fn read_draw_height(&self, id: DrawId) -> Result<Option<Height>> {
-        let name = format_draw_name(&self.chain_id, id);
-        let bytes = self.source.read_range(&name, 0, MAX_DRAW_BYTES)?;
+        self.read_height_object(&format_draw_name(&self.chain_id, id))
+    }
+
+    /// Returns the height at which the validator `id` was bonded, or `None` if that is not published.
+    pub fn read_bond_height(&self, id: ValidatorId) -> Result<Option<Height>> {
+        self.read_height_object(&format_bond_name(&self.chain_id, id))
+    }
+
+    pub(crate) fn read_height_object(&self, name: &str) -> Result<Option<Height>> {
+        let bytes = self.source.read_range(name, 0, MAX_HEIGHT_OBJECT_BYTES)?;
         (bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose())
-            .map_err(|error| HistoryStoreError::reject_object(&name, error))
+            .map_err(|error| HistoryStoreError::reject_object(name, error))
     }
 
     /// Returns a record of at most `max_bytes`, or `None` if it is not published.

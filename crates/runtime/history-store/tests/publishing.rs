@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use axum::serve::ListenerExt;
 use dervanta_history_store::*;
 use dervanta_memory_storage::MemoryFileSystem;
-use dervanta_storage::{DataFile, StoragePath};
-use dervanta_types::{ChainId, DrawId, Height};
+use dervanta_storage::{DataFile, HeightSet, StoragePath};
+use dervanta_types::{ChainId, DrawId, Height, ValidatorId};
 use tower_http::services::ServeDir;
 
 const CHAIN_ID: ChainId = ChainId([9; 32]);
@@ -25,6 +25,8 @@ struct TestChain {
     /// Ends each record. Like a commit certificate, it can differ between nodes.
     certificate: u8,
     content: &'static str,
+    genesis: &'static [u8],
+    has_readable_draws: bool,
 }
 
 const CHAIN: TestChain = TestChain {
@@ -34,11 +36,23 @@ const CHAIN: TestChain = TestChain {
     snapshot_height: Some(100),
     certificate: 0,
     content: "true",
+    genesis: b"header",
+    has_readable_draws: true,
 };
 
 impl PublishedChain for TestChain {
     fn get_heights(&self) -> RangeInclusive<Height> {
         Height(*self.heights.start())..=Height(*self.heights.end())
+    }
+
+    fn list_stored_heights(&self, _: RecordKind) -> HeightSet {
+        let mut heights = HeightSet::from([self.heights.clone()]);
+        self.lost_height.inspect(|&height| heights.remove(height..=height));
+        heights
+    }
+
+    fn list_awaited_heights(&self) -> HeightSet {
+        HeightSet::new()
     }
 
     fn is_paused(&self) -> bool {
@@ -47,8 +61,13 @@ impl PublishedChain for TestChain {
 
     fn list_genesis_files(&self) -> Vec<StoragePath> {
         let path = MemoryFileSystem::new(0).get_path("/genesis.json");
-        dervanta_storage::write_file_atomically(&path, b"header", 0o644).unwrap();
-        vec![path.get_parent().join("absent.bin"), path]
+        dervanta_storage::write_file_atomically(&path, self.genesis, 0o644).unwrap();
+        vec![path]
+    }
+
+    fn find_genesis_fault(&self, directory: &StoragePath) -> Option<String> {
+        let bytes = directory.join("genesis.json").read_file().unwrap();
+        (bytes.as_deref() != Some(CHAIN.genesis)).then(|| "false header".into())
     }
 
     fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>> {
@@ -56,8 +75,11 @@ impl PublishedChain for TestChain {
             .then(|| format!("{} {kind:?} {height} {}", self.content, self.certificate).into())
     }
 
-    fn list_finished_draws(&self, height: Height) -> Vec<DrawId> {
-        Vec::from_iter(DRAW_IDS.into_iter().filter(|_| height == DRAW_HEIGHT))
+    fn list_indexed_ids(&self, height: Height) -> Option<(Vec<DrawId>, Vec<ValidatorId>)> {
+        if height != DRAW_HEIGHT {
+            return Some(Default::default());
+        }
+        self.has_readable_draws.then(|| (DRAW_IDS.into(), vec![ValidatorId(4)]))
     }
 
     fn are_records_equivalent(&self, _: RecordKind, local: &[u8], published: &[u8]) -> bool {
@@ -89,6 +111,7 @@ fn publish_chain(
 fn check_records(store: &HistoryStore, last_height: u64) {
     for id in DRAW_IDS.into_iter().filter(|_| DRAW_HEIGHT.0 <= last_height) {
         assert_eq!(store.read_draw_height(id).unwrap(), Some(DRAW_HEIGHT));
+        assert_eq!(store.read_bond_height(ValidatorId(4)).unwrap(), Some(DRAW_HEIGHT));
     }
     for (height, kind) in
         (1..=last_height).flat_map(|height| KINDS.map(|kind| (Height(height), kind)))
@@ -163,6 +186,9 @@ fn false_segment_is_reported_until_it_is_removed() {
     let error = publisher.run_step(&CHAIN).unwrap_err().to_string();
     assert!(error.ends_with("the Block of height 1 is not that of the chain"), "{error}");
     assert_eq!(publisher.get_unpublished_height(), Height(1));
+    let expected = Publication::Segment(Height(65)..=Height(128));
+    assert_eq!(publisher.run_step(&CHAIN).unwrap(), Some(expected));
+    assert_eq!(publisher.run_step(&CHAIN).unwrap_err().to_string(), error);
     get_first_segment(&directory).remove_file().unwrap();
     publish_chain(&directory, "b", &CHAIN).unwrap();
     check_store(&HistoryStore::new(directory, CHAIN_ID));
@@ -178,7 +204,6 @@ fn lost_height_costs_only_its_own_records_until_it_is_repaired() {
     let has_block =
         |height| store.read_record(Height(height), RecordKind::Block, MAX_BYTES).unwrap().is_some();
     assert_eq!([0, 6, 7, 8].map(has_block), [false, true, false, true]);
-    Publisher::new(directory.clone(), CHAIN_ID, "a").rewind_to(Height(7)).unwrap();
     publish_chain(&directory, "a", &CHAIN).unwrap();
     check_store(&store);
 }
@@ -212,6 +237,100 @@ fn publishes_the_last_heights_of_a_paused_chain_and_later_their_segment() {
     check_records(&store, 110);
     publish_chain(&directory, "a", &CHAIN).unwrap();
     check_store(&store);
+}
+
+#[test]
+fn completes_a_paused_tail_and_the_draws_whose_read_has_failed() {
+    let chain = TestChain { heights: 1..=110, is_paused: true, ..CHAIN };
+    for incomplete_chain in [
+        TestChain { lost_height: Some(80), ..chain.clone() },
+        TestChain { has_readable_draws: false, ..chain.clone() },
+    ] {
+        let directory = create_directory();
+        let mut publisher = Publisher::new(directory.clone(), CHAIN_ID, "a");
+        (0..5).for_each(|_| _ = publisher.run_step(&incomplete_chain).unwrap());
+        while publisher.run_step(&chain).unwrap().is_some() {}
+        check_records(&HistoryStore::new(directory, CHAIN_ID), 110);
+    }
+}
+
+#[test]
+fn publishes_no_false_genesis_and_replaces_a_published_one() {
+    let directory = create_directory();
+    let path = directory.join(format!("{CHAIN_ID}/genesis/genesis.json"));
+    let mut publisher = Publisher::new(directory.clone(), CHAIN_ID, "a");
+    assert!(publisher.run_step(&TestChain { genesis: b"leader", ..CHAIN }).unwrap().is_some());
+    assert!(publisher.take_genesis_error().unwrap().to_string().ends_with("false header"));
+    assert!(!path.exists());
+
+    dervanta_storage::create_directory(path.get_parent()).unwrap();
+    dervanta_storage::write_file_atomically(path, b"leader", 0o644).unwrap();
+    publish_chain(&directory, "a", &CHAIN).unwrap();
+    check_store(&HistoryStore::new(directory, CHAIN_ID));
+}
+
+#[test]
+fn replaces_damaged_objects_and_skips_nothing_at_a_damaged_position() {
+    let directory = create_directory();
+    let damage_object = |path: StoragePath, offset, bytes: &[u8]| {
+        DataFile::open_writable(&path).unwrap().write_at(offset, bytes).unwrap();
+    };
+    publish_chain(&directory, "a", &TestChain { heights: 1..=64, ..CHAIN }).unwrap();
+    damage_object(directory.join(format!("{CHAIN_ID}/publisher-a")), 0, b"965");
+    damage_object(
+        directory.join(format!("{CHAIN_ID}/manifest.json")),
+        0,
+        br#"{"last_height":9964,"snapshot_heights":[100]}"#,
+    );
+    publish_chain(&directory, "a", &CHAIN).unwrap();
+    check_store(&HistoryStore::new(directory.clone(), CHAIN_ID));
+
+    damage_object(get_first_segment(&directory), 4000, b"damage");
+    damage_object(directory.join(format!("{CHAIN_ID}/draws/000000000/000000000998.json")), 0, b"x");
+    publish_chain(&directory, "b", &CHAIN).unwrap();
+    check_store(&HistoryStore::new(directory, CHAIN_ID));
+}
+
+#[test]
+fn opens_its_directories_to_other_users_but_not_an_existing_history_directory() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = tempfile::tempdir().unwrap();
+    let paths = [directory.path().into(), directory.path().join(CHAIN_ID.to_string())];
+    for path in &paths {
+        dervanta_storage::create_directory(path).unwrap();
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o700)).unwrap();
+    }
+    publish_chain(&directory.path().into(), "a", &CHAIN).unwrap();
+    assert_eq!(
+        paths.map(|path| path.metadata().unwrap().permissions().mode() & 0o777),
+        [0o700, 0o755]
+    );
+}
+
+#[test]
+fn takes_403_for_absence_only_beside_a_readable_manifest_and_names_a_redirect() {
+    use axum::http::StatusCode;
+    use axum::routing::get;
+    let (directory, runtime) =
+        (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let chain = TestChain { heights: 1..=70, is_paused: true, ..CHAIN };
+    publish_chain(&directory.path().join("bucket").into(), "a", &chain).unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let base_url = format!("http://{}", listener.local_addr().unwrap());
+    let files = ServeDir::new(directory.path()).fallback(get(async || StatusCode::FORBIDDEN));
+    let router = axum::Router::new().route("/moved/{*name}", get(async || StatusCode::FOUND));
+    runtime.spawn(async { axum::serve(listener, router.fallback_service(files)).await });
+    let read_block = |name, height| {
+        let store =
+            HistoryStore::from_url(&format!("{base_url}/{name}"), CHAIN_ID, runtime.handle());
+        store.unwrap().read_record(Height(height), RecordKind::Block, MAX_BYTES)
+    };
+    assert!(read_block("bucket", 70).unwrap().is_some());
+    assert_eq!(read_block("bucket", 71).unwrap(), None);
+    assert!(read_block("private", 70).unwrap_err().is_unavailable());
+    assert!(
+        read_block("moved", 70).unwrap_err().to_string().contains("redirects are not followed")
+    );
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub struct CoreConfig {
     pub duties: DutyOptions,
     /// The operator's checkpoints.
     pub checkpoints: CheckpointConfig,
-    /// Whether the node has an index history that no snapshot may skip.
+    /// Whether the node has an index history or a published one that no snapshot may skip.
     pub has_index: bool,
     /// Source of all random choices. It must be secret, and new at each start.
     pub seed: Hash,

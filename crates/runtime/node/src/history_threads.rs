@@ -80,7 +80,7 @@ pub(crate) fn start_downloader(
 }
 
 /// Returns `u64::MAX` if the file system does not report its free space.
-fn read_free_bytes(directory: &Path) -> u64 {
+pub(crate) fn read_free_bytes(directory: &Path) -> u64 {
     rustix::fs::statvfs(directory)
         .map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize))
 }

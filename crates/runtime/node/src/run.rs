@@ -68,12 +68,6 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let genesis = Arc::new(Genesis::open(&options.genesis)?);
     // Opening the safety log already rewrites it.
     check_upgrade(&genesis, &options.data_directory)?;
-    let keys = KeyDirectory::open(&options.key_directory)?;
-    let identity = Arc::new(keys.get_identity().clone());
-    let (key_directory_lock, safety_log, safety) = lock_safety_log(&options.key_directory)?;
-    keys.bind_chain(genesis.chain_id)?;
-    let (mailbox, lanes) = (Arc::new(Mailbox::new()), Arc::new(LaneMailbox::new()));
-
     let admission_pool =
         Arc::new(build_pool("admission", pool_sizes.admission, CLIENT_NICE_INCREMENT)?);
     let chain_options = ChainOptions {
@@ -86,6 +80,18 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         rules,
         verification_pool: admission_pool,
     };
+    let free_bytes = crate::history_threads::read_free_bytes(&options.data_directory);
+    if let Err(error) =
+        dervanta_chain::prune_full_disk(&genesis.chain_id, &chain_options, free_bytes)
+    {
+        tracing::warn!(%error, "cannot prune the nearly full data_directory before the start");
+    }
+    let keys = KeyDirectory::open(&options.key_directory)?;
+    let identity = Arc::new(keys.get_identity().clone());
+    let (key_directory_lock, safety_log, safety) = lock_safety_log(&options.key_directory)?;
+    keys.bind_chain(genesis.chain_id)?;
+    let (mailbox, lanes) = (Arc::new(Mailbox::new()), Arc::new(LaneMailbox::new()));
+
     let submit_mailbox = lanes.clone();
     let submit = create_submit_callback(move |input| submit_mailbox.post_input(input));
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
@@ -169,7 +175,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
             pinned_block: options.get_pinned_block(),
             urls: options.checkpoint_urls.clone(),
         },
-        has_index: has_index_history(chain.head.get_height(), &options),
+        has_index: has_index_history(chain.head.get_height(), &options)
+            || options.history_directory.is_some(),
         seed: Hash(rand::random()),
     };
     let NodeCore { consensus, lanes, executor, key_setup, sync, scrubber, gap_filler } =

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 /// The error number of a failed device, on every Unix. [`io::ErrorKind`] has no variant for it.
 const EIO: i32 = 5;
+/// `EBADMSG`, and Linux's `EUCLEAN`, with which a file system reports damage to its own metadata.
+const METADATA_ERRORS: [i32; 2] = [rustix::io::Errno::BADMSG.raw_os_error(), 117];
 
 /// Result of a storage operation.
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
@@ -89,7 +91,13 @@ impl StorageError {
     /// Returns whether the device failed to read the data, which may still be intact.
     pub fn is_unreadable(&self) -> bool {
         matches!(self, Self::Io { operation: "open" | "read", cause, .. }
-            if cause.raw_os_error() == Some(EIO))
+            if cause.raw_os_error() == Some(EIO) || self.is_metadata_damage())
+    }
+
+    /// Returns whether the file's inode is damaged, so that its name cannot be replaced either.
+    pub(crate) fn is_metadata_damage(&self) -> bool {
+        matches!(self, Self::Io { cause, .. }
+            if cause.raw_os_error().is_some_and(|code| METADATA_ERRORS.contains(&code)))
     }
 
     /// Returns whether the file or one of its directories does not exist.

@@ -89,7 +89,7 @@ pub(crate) fn read_record(
 }
 
 /// Tries every offset from `start_offset`, and returns the records with a valid checksum and one of
-/// `sequences`, and whether every read succeeded. A damaged record's payload can embed false ones.
+/// `sequences`, and whether there can be no other. A damaged record's payload can embed false ones.
 pub(crate) fn search_records(
     file: &DataFile,
     start_offset: u64,
@@ -113,8 +113,12 @@ pub(crate) fn search_records(
             let (sequence, payload_bytes) = decode_record_header(bytes);
             if sequences.contains(&sequence)
                 && records.last().is_none_or(|record| record.end_offset <= record_offset)
-                && payload_bytes as u64 <= budget_bytes.min(size_bytes - record_offset)
+                && payload_bytes as u64 <= size_bytes - record_offset
             {
+                if payload_bytes as u64 > budget_bytes {
+                    is_complete = false;
+                    continue;
+                }
                 budget_bytes -= payload_bytes as u64;
                 match read_record(file, record_offset, payload_bytes) {
                     Ok(record) => records.push(record),

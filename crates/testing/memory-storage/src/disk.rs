@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -45,6 +45,7 @@ pub(crate) struct Disk {
     pub write_fault: Option<(u64, WriteFault)>,
     /// By directory ID.
     pub locks: BTreeMap<u64, Weak<()>>,
+    pub damaged_inode_paths: Vec<PathBuf>,
     last_id: u64,
 }
 
@@ -58,6 +59,11 @@ impl std::fmt::Debug for Disk {
 }
 
 impl Disk {
+    pub fn check_inode(&self, path: &Path) -> io::Result<()> {
+        let is_damaged = self.damaged_inode_paths.iter().any(|other| other == path);
+        if is_damaged { Err(rustix::io::Errno::BADMSG.into()) } else { Ok(()) }
+    }
+
     pub fn new(seed: u64) -> Self {
         Self {
             namespace: Namespace::default(),
@@ -65,6 +71,7 @@ impl Disk {
             write_count: 0,
             sync_count: 0,
             write_fault: None,
+            damaged_inode_paths: Vec::new(),
             locks: BTreeMap::new(),
             last_id: 0,
         }

@@ -106,6 +106,13 @@ impl MemoryFileSystem {
         Ok(())
     }
 
+    /// Sets whether every call that resolves `path` fails with `EBADMSG`, as for a damaged inode.
+    pub fn set_inode_damaged(&self, path: impl AsRef<Path>, is_damaged: bool) {
+        let paths = &mut self.disk.lock().damaged_inode_paths;
+        paths.retain(|other| other != path.as_ref());
+        paths.extend(is_damaged.then(|| path.as_ref().into()));
+    }
+
     /// Returns the paths of all files at or below `path`, in ascending order.
     pub fn list_files(&self, path: impl AsRef<Path>) -> Vec<PathBuf> {
         let files = self.disk.lock().namespace.list_files(path.as_ref());

@@ -23,6 +23,7 @@ impl MemoryFileSystem {
 
 impl FileSystem for MemoryFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn OpenFile>> {
+        self.disk.lock().check_inode(path)?;
         let existing_inode = self.disk.lock().namespace.find_file(path);
         let inode = match (mode, existing_inode) {
             (OpenMode::CreateNew(_), _) | (OpenMode::CreateIfMissing, Err(_)) => {
@@ -35,6 +36,7 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn read_entry_kind(&self, path: &Path) -> io::Result<EntryKind> {
+        self.disk.lock().check_inode(path)?;
         Ok(match self.disk.lock().namespace.find_entry(path)? {
             Entry::File(inode) => {
                 EntryKind::File(inode.lock().content.cached.get_size_bytes() as u64)
@@ -51,7 +53,12 @@ impl FileSystem for MemoryFileSystem {
         Ok(())
     }
 
+    fn add_permissions(&self, _path: &Path, _mode: u32) -> io::Result<()> {
+        Ok(())
+    }
+
     fn rename_entry(&self, old_path: &Path, new_path: &Path) -> io::Result<()> {
+        self.disk.lock().check_inode(new_path)?;
         let namespace = &mut self.begin_write()?.namespace;
         let entry = namespace.find_entry(old_path)?;
         let (old_key, new_key) = (namespace.find_key(old_path)?, namespace.find_key(new_path)?);
@@ -68,11 +75,13 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn link_file(&self, path: &Path, link_path: &Path) -> io::Result<()> {
+        self.disk.lock().check_inode(path)?;
         let namespace = &mut self.begin_write()?.namespace;
         namespace.insert_entry(link_path, Entry::File(namespace.find_file(path)?))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.disk.lock().check_inode(path)?;
         self.disk.lock().namespace.find_file(path)?;
         self.begin_write()?.namespace.remove_entry(path)
     }

@@ -1,7 +1,7 @@
 //! Verifies a history store without a node, by executing its blocks.
 //!
-//! The published snapshots divide the heights into ranges, which run in parallel. A snapshot is
-//! untrusted until the previous range has ended in the same state.
+//! The published snapshots divide the heights into ranges, which run in parallel. No block is
+//! executed on a snapshot until a trust anchor proves it, or the previous range has ended in that state.
 
 mod block;
 mod error;
@@ -9,6 +9,7 @@ mod inputs;
 mod progress;
 mod range;
 mod records;
+mod snapshot_proofs;
 mod states;
 mod trust;
 mod verifier;

@@ -7,13 +7,14 @@ use dervanta_chain::complete_finished_draws;
 use dervanta_context::ValidatorSetCache;
 use dervanta_history_store::RecordKind;
 use dervanta_state::State;
-use dervanta_types::{Height, HistoryBlock, HistoryRecord};
+use dervanta_types::{BlockId, Height, HistoryBlock, HistoryRecord, StateStatement};
 
 use crate::HistoryVerifier;
 use crate::block::{has_placeholder_certificate, verify_block};
 use crate::error::{Result, check_condition};
 use crate::progress::VerifiedRange;
 use crate::records::{HeightRecords, read_height_records, read_record};
+use crate::snapshot_proofs::UNTRUSTED_HISTORY;
 use crate::states::load_snapshot;
 
 /// Number of heights that a range reads concurrently, ahead of its execution.
@@ -22,17 +23,20 @@ const FALSE_HISTORY_RECORD: &str = "its history record is missing or differs fro
 
 impl HistoryVerifier<'_> {
     /// Keeps the valid prefix in `prefix`, also after an error, and stops early once `is_cancelled`.
+    /// `confirm_snapshot` gets a snapshot's statement and its next block's ID, before any execution.
     pub(crate) fn verify_range(
         &self,
         (start_height, last_height): (Height, Height),
         prefix: &mut Option<VerifiedRange>,
         is_cancelled: impl Fn() -> bool,
+        confirm_snapshot: impl FnOnce(StateStatement, BlockId) -> Result<()>,
     ) -> Result<()> {
         let (mut state, mut anchor_id) = match start_height {
             Height(0) => (self.genesis.load_state()?, None),
             height => load_snapshot(self.store, height).map(|(state, id)| (state, Some(id)))?,
         };
         let start = state.get_statement();
+        anchor_id.map_or(Ok(()), |block_id| confirm_snapshot(start, block_id))?;
         let range = prefix.insert(VerifiedRange {
             start,
             end: start,
@@ -97,7 +101,7 @@ impl HistoryVerifier<'_> {
         let height = state.tip.height;
         let mut anchors = self.anchors.iter().filter(|anchor| anchor.get_height() == height);
         let is_trusted = anchors.clone().all(|anchor| anchor.matches_state(state));
-        check_condition(is_trusted, height, "the history up to it differs from the trusted one")?;
+        check_condition(is_trusted, height, UNTRUSTED_HISTORY)?;
         Ok(anchors.next().is_some())
     }
 

@@ -1,18 +1,22 @@
 //! Divides a history into ranges, verifies them in parallel, and joins their outcomes.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dervanta_crypto::Hash;
 use dervanta_history_store::{HistoryStore, HistoryStoreError, StoreManifest};
-use dervanta_types::{BlockId, ChainId, Height};
+use dervanta_types::{BlockId, ChainId, Height, StateStatement};
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::HistoryVerifier;
 use crate::error::{HistoryError, Result, check_condition};
 use crate::progress::VerifiedRange;
+use crate::snapshot_proofs::TrustedHistory;
 use crate::trust::find_provable_height;
+
+const FALSE_SNAPSHOT: &str = "its snapshot differs from the execution";
 
 /// A verified history.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -55,7 +59,12 @@ impl HistoryVerifier<'_> {
         heights.extend([start_height, last_height]);
         let heights = heights.range(start_height..=last_height).copied();
         let ranges = Vec::from_iter(heights.clone().zip(heights.skip(1)));
-        let result = join_ranges(self.run_ranges(&ranges));
+        let history = match self.find_trusted_history(&ranges) {
+            // An execution from genesis needs no proof, and finds the lowest bad height.
+            Err(_) if start_height == Height(0) => Ok(None),
+            result => result,
+        };
+        let result = history.and_then(|history| join_ranges(self.run_ranges(&ranges, history)));
         // After a verdict, the next run must read the whole store again.
         if matches!(result, Ok(_) | Err(HistoryError::BadHeight { .. })) {
             self.progress.remove_file();
@@ -79,17 +88,35 @@ impl HistoryVerifier<'_> {
     }
 
     /// Returns the outcomes in order. Those after a failed range can be incomplete or absent.
-    fn run_ranges(&self, ranges: &[(Height, Height)]) -> impl Iterator<Item = RangeOutcome> {
+    fn run_ranges(
+        &self,
+        ranges: &[(Height, Height)],
+        history: Option<TrustedHistory>,
+    ) -> impl Iterator<Item = RangeOutcome> {
         let (next_index, end_index) = (AtomicUsize::new(0), AtomicUsize::new(ranges.len()));
         let outcomes = Mutex::new(BTreeMap::new());
+        // The last state of each range, once that has ended or has been cancelled.
+        let ends = Vec::from_iter(ranges.iter().map(|_| OnceLock::<Option<StateStatement>>::new()));
         let run_job = || {
             loop {
                 let index = next_index.fetch_add(1, Ordering::Relaxed);
                 let is_cancelled = || index >= end_index.load(Ordering::Relaxed);
                 if is_cancelled() {
+                    ends.get(index).inspect(|end| _ = end.set(None));
                     return;
                 }
-                let outcome = self.resume_range(ranges[index], is_cancelled);
+                let confirm_snapshot = |start: StateStatement, block_id| match (
+                    self.prove_snapshot(history.as_ref(), start.height, block_id),
+                    index,
+                ) {
+                    (Err(_), 1..) => {
+                        let is_reached = *ends[index - 1].wait() == Some(start);
+                        check_condition(is_reached, start.height, FALSE_SNAPSHOT)
+                    }
+                    (result, _) => result,
+                };
+                let outcome = self.resume_range(ranges[index], is_cancelled, confirm_snapshot);
+                _ = ends[index].set(outcome.0.map(|range| range.end));
                 if outcome.1.is_err() {
                     end_index.fetch_min(index, Ordering::Relaxed);
                 }
@@ -108,6 +135,7 @@ impl HistoryVerifier<'_> {
         &self,
         heights: (Height, Height),
         is_cancelled: impl Fn() -> bool,
+        confirm_snapshot: impl FnOnce(StateStatement, BlockId) -> Result<()>,
     ) -> RangeOutcome {
         let (start_height, last_height) = heights;
         // The interrupted run can have had other anchors.
@@ -118,7 +146,7 @@ impl HistoryVerifier<'_> {
             self.progress.add_heights(last_height.0 - start_height.0);
             return (range, Ok(()));
         }
-        let result = self.verify_range(heights, &mut range, is_cancelled);
+        let result = self.verify_range(heights, &mut range, is_cancelled, confirm_snapshot);
         if let Some(range) = range.filter(|range| result.is_ok() && range.end.height == last_height)
         {
             self.progress.store_range(range);
@@ -131,8 +159,7 @@ fn join_ranges(outcomes: impl Iterator<Item = RangeOutcome>) -> Result<VerifiedR
     let mut total: Option<VerifiedRange> = None;
     for (mut range, result) in outcomes {
         if let (Some(previous), Some(range)) = (total, &mut range) {
-            let cause = "its snapshot differs from the execution";
-            check_condition(range.start == previous.end, previous.end.height, cause)?;
+            check_condition(range.start == previous.end, previous.end.height, FALSE_SNAPSHOT)?;
             range.start = previous.start;
             range.transaction_count += previous.transaction_count;
             range.draw_count += previous.draw_count;

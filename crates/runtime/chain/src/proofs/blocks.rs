@@ -51,6 +51,7 @@ impl HistorySource for ProofService {
         check_finality(height, self.head.get_visible_height())?;
         let record =
             self.stored.load_block_record(height, access, || self.stored.read_final_block(height));
+        let record = record.and_then(|record| self.require_certificate(height, record));
         self.stored.complete_read(record, access, |published| {
             Some(encode_block(&published.read_final_block(height)?))
         })
@@ -68,6 +69,24 @@ impl HistorySource for ProofService {
 }
 
 impl ProofService {
+    /// Refuses the encoded block `record` of `height` if it has a placeholder certificate.
+    fn require_certificate(&self, height: Height, record: Vec<u8>) -> ReadResult<Vec<u8>> {
+        let is_placeholder = |FinalBlock { block, certificate }| {
+            certificate == Certificate::create_placeholder(&block.header)
+        };
+        // A stored child has replaced the placeholder, so most reads decode nothing.
+        if self.stored.store.logs.blocks.is_intact(height.get_next().0)
+            || !encoding::decode_versioned(&record).is_ok_and(is_placeholder)
+        {
+            return Ok(record);
+        }
+        let message = format!(
+            "this node lacks the commit certificate of block {height}, which the next block holds; \
+             use another node"
+        );
+        Err(self.head.create_error(ErrorCode::Unavailable, message).into())
+    }
+
     pub(crate) fn load_block_response(
         &self,
         height: Height,
@@ -90,11 +109,7 @@ impl ProofService {
         let block = self.load_block(height, access)?;
         let mut response = self.head.read_state().describe_block(&block);
         if response.fee_recipient.is_none() {
-            response.fee_recipient = match self.find_fee_recipient(&block.header, access) {
-                // The proposer's bond can be in any block of a history store.
-                Err(_) if access == Access::Remote => None,
-                owner => Some(owner?),
-            };
+            response.fee_recipient = Some(self.find_fee_recipient(&block.header, access)?);
         }
         Ok(response)
     }
@@ -156,6 +171,15 @@ impl ProofService {
         let (root, proof) =
             (reader.load_root(root_height)?, reader.prove_entry(height, root_height)?);
         Ok(HistoryResponse { height: self.head.get_visible_height(), state, root, proof })
+    }
+
+    /// Returns the header of `height`, which genesis lacks. It needs no fee recipient.
+    pub(super) fn load_header(&self, height: Height, access: Access) -> ReadResult<Option<Header>> {
+        if let Some((response, _)) = self.head.read_state().recent.get_description(height) {
+            return Ok(response.header.clone());
+        }
+        let block = (height > Height(0)).then(|| self.load_block(height, access)).transpose()?;
+        Ok(block.map(|block| Header::clone(&block.header)))
     }
 
     fn load_block(&self, height: Height, access: Access) -> ReadResult<Block> {

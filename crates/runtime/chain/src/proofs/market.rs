@@ -77,7 +77,7 @@ impl MarketSource for ProofService {
                 let HistoryResponse { state, proof: history, .. } =
                     self.prove_history(height, None, access)?;
                 let header = match next_header {
-                    None => self.load_block_response(height, access)?.header,
+                    None => self.load_header(height, access)?,
                     header => header,
                 };
                 let (state, header) =

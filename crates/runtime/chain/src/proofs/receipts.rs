@@ -548,9 +548,10 @@ impl Search<'_> {
         cause: UnknownCause,
         read_counts: &mut ReadCounts,
     ) -> ReadResult<Result<Arc<IndexedResults>, UnknownCause>> {
-        let Some(published) = self.published.as_ref().filter(|_| !self.have_stores_failed()) else {
-            return Ok(Err(cause));
-        };
+        let Some(published) = &self.published else { return Ok(Err(cause)) };
+        if self.have_stores_failed() {
+            return Ok(Err(UnknownCause::Unavailable));
+        }
         if self.access != Access::Remote {
             return Err(ReadError::RequiresRemote(
                 self.stored.create_results_error("receipt", height),
@@ -567,7 +568,11 @@ impl Search<'_> {
             None => self.failure_duration += clock.get_monotonic_time() - start_time,
         }
         self.fetched_heights.extend(results.is_some().then_some(height.0));
-        Ok(results.ok_or(cause))
+        Ok(results.ok_or(if published.is_inconclusive() {
+            UnknownCause::Unavailable
+        } else {
+            cause
+        }))
     }
 
     fn have_stores_failed(&self) -> bool {

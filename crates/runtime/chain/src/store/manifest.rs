@@ -1,5 +1,7 @@
 //! The facts about a data directory that its records do not show.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use dervanta_storage::{StorageError, StoragePath};
 use dervanta_sync::PinnedBlock;
 use dervanta_types::Height;
@@ -26,13 +28,16 @@ pub struct Manifest {
 pub struct ManifestFile {
     path: StoragePath,
     manifest: RwLock<Manifest>,
+    /// Whether every read of the file has failed, so that it may hold more than `manifest`.
+    is_unread: AtomicBool,
 }
 
 impl ManifestFile {
     pub(crate) fn open(directory: &StoragePath) -> Self {
         let path = directory.join("manifest");
-        let payload = read_payload(&path).unwrap_or_default().unwrap_or_default();
-        Self { manifest: RwLock::new(serde_json::from_slice(&payload).unwrap_or_default()), path }
+        let manifest = read_manifest(&path).ok();
+        let is_unread = AtomicBool::new(manifest.is_none());
+        Self { manifest: RwLock::new(manifest.unwrap_or_default()), is_unread, path }
     }
 
     /// Returns the manifest, without waiting for a write.
@@ -40,16 +45,51 @@ impl ManifestFile {
         *self.manifest.read()
     }
 
-    /// Applies `edit`, and replaces the file atomically if that changes a field.
+    /// Applies `edit`, and replaces the file atomically if that changes a field. It first repeats
+    /// a failed read, and replaces an unreadable file only for more than the scrub's position.
     pub fn edit_fields(&self, edit: impl FnOnce(&mut Manifest)) -> Result<(), StorageError> {
         let guard = self.manifest.upgradable_read();
-        let mut manifest = *guard;
+        let stored = self.is_unread.load(Ordering::Relaxed).then(|| read_manifest(&self.path).ok());
+        let old_manifest = stored.flatten().unwrap_or(*guard);
+        let mut manifest = old_manifest;
         edit(&mut manifest);
-        if manifest != *guard {
+        if stored == Some(None)
+            && old_manifest == (Manifest { scrub_height: Height(0), ..manifest })
+        {
+            return Ok(());
+        }
+        if manifest != old_manifest {
             let payload = serde_json::to_vec(&manifest).expect("every field has a JSON form");
             write_payload(&self.path, &payload)?;
-            *RwLockUpgradableReadGuard::upgrade(guard) = manifest;
         }
+        self.is_unread.store(false, Ordering::Relaxed);
+        *RwLockUpgradableReadGuard::upgrade(guard) = manifest;
         Ok(())
+    }
+}
+
+fn read_manifest(path: &StoragePath) -> Result<Manifest, StorageError> {
+    Ok(serde_json::from_slice(&read_payload(path)?.unwrap_or_default()).unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_memory_storage::MemoryFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn keeps_the_fields_of_a_file_that_was_unreadable_at_the_start() {
+        let disk = MemoryFileSystem::new(0);
+        let open_file = || ManifestFile::open(&disk.get_path("/"));
+        open_file().edit_fields(|manifest| manifest.installed_height = Height(7)).unwrap();
+        disk.set_unreadable("/manifest", true).unwrap();
+        let file = open_file();
+        file.edit_fields(|manifest| manifest.scrub_height = Height(1)).unwrap();
+        disk.set_unreadable("/manifest", false).unwrap();
+        file.edit_fields(|manifest| manifest.scrub_height = Height(2)).unwrap();
+        for file in [file, open_file()] {
+            assert_eq!(file.get_fields().installed_height, Height(7));
+        }
     }
 }

@@ -79,9 +79,7 @@ impl Store {
     ) -> Result<Self, ChainError> {
         let mut store =
             Self::open_with(directory.into(), chain_id, HeightLog::open, SnapshotStore::open)?;
-        let first_height = store.logs.blocks.get_range().map_or(0, |range| *range.start());
-        let was_archive =
-            has_digest_from(&store.directory, Height(first_height.max(MIN_ARCHIVE_HEIGHT)))?;
+        let was_archive = store.check_was_archive()?;
         if was_archive && !is_archive {
             tracing::warn!(
                 event = "archive_option_missing",
@@ -98,7 +96,7 @@ impl Store {
         Ok(store)
     }
 
-    /// Opens the stores for reads, and changes no file.
+    /// Opens the stores for reads and for pruning, and changes no file.
     pub fn open_read_only(
         directory: impl Into<StoragePath>,
         chain_id: &ChainId,
@@ -134,6 +132,12 @@ impl Store {
             directory,
             _lock: lock,
         })
+    }
+
+    /// Returns whether an archive has used the directory.
+    pub fn check_was_archive(&self) -> Result<bool, StorageError> {
+        let first_height = self.logs.blocks.get_range().map_or(0, |range| *range.start());
+        has_digest_from(&self.directory, Height(first_height.max(MIN_ARCHIVE_HEIGHT)))
     }
 
     pub fn is_archive(&self) -> bool {

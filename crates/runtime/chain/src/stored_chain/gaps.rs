@@ -97,6 +97,11 @@ impl StoredChain {
         logs.map(|log| self.get_missing_heights(log)).collect()
     }
 
+    /// Returns the heights of the stored blocks, of the complete results and of the history records.
+    pub fn list_intact_heights(&self) -> Vec<HeightSet> {
+        self.store.logs.list_logs().map(HeightLog::get_intact_heights).into()
+    }
+
     pub(crate) fn get_missing_block_heights(&self) -> HeightSet {
         self.get_missing_heights(&self.store.logs.blocks)
     }

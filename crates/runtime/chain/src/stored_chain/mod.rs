@@ -20,12 +20,15 @@ use std::sync::{Arc, OnceLock};
 use dervanta_api::{Access, ReadResult};
 use dervanta_storage::HeightLog;
 use dervanta_types::api::{ApiError, ErrorCode};
-use dervanta_types::{BlockId, DrawId, Height};
+use dervanta_types::{
+    BlockId, BlockResults, Created, DrawId, Height, Outcome, TransactionId, ValidatorId,
+};
 use parking_lot::Mutex;
 
 pub use self::history_proofs::HistoryReader;
 pub use self::leases::SnapshotLeases;
 use self::pruning::RetentionHolds;
+pub use self::pruning::prune_full_disk;
 pub use self::published::PublishedArchive;
 use self::published::PublishedHistory;
 pub(crate) use self::published::PublishedReader;
@@ -56,6 +59,16 @@ pub(crate) enum RecordCondition {
     Absent,
     Damaged,
     Intact,
+}
+
+/// Returns each transaction in `results` that has bonded a validator, with that validator.
+pub(crate) fn iter_bonds(
+    results: &BlockResults,
+) -> impl Iterator<Item = (TransactionId, ValidatorId)> {
+    results.receipts.iter().filter_map(|receipt| {
+        let Outcome::Applied(Created::Validator(id)) = receipt.outcome else { return None };
+        Some((receipt.transaction_id, id))
+    })
 }
 
 impl StoredChain {
@@ -143,17 +156,17 @@ impl StoredChain {
         self.store.read_draw_height(id)
     }
 
-    /// Returns the ascending IDs of the draws whose record is in the stored results of `height`.
-    pub fn list_finished_draws(&self, height: Height) -> Vec<DrawId> {
-        if self
-            .read_history_record(height)
-            .is_some_and(|record| record.entry.draw_root.leaf_count == 0)
-        {
-            return Vec::new();
+    /// Returns the ascending IDs of the draws that `height` has finished and of the validators that
+    /// it has bonded, or `None` if that needs results which the node cannot read.
+    pub fn list_indexed_ids(&self, height: Height) -> Option<(Vec<DrawId>, Vec<ValidatorId>)> {
+        if self.read_history_record(height).is_some_and(|record| {
+            record.entry.draw_root.leaf_count == 0 && record.entry.receipt_root.leaf_count == 0
+        }) {
+            return Some(Default::default());
         }
-        let results = self.store.logs.read_results(height);
-        let records = results.into_iter().flat_map(|results| results.finished_draws);
-        records.map(|record| record.draw_id).collect()
+        let results = self.store.logs.read_results(height)?;
+        let draw_ids = results.finished_draws.iter().map(|record| record.draw_id);
+        Some((draw_ids.collect(), iter_bonds(&results).map(|(_, id)| id).collect()))
     }
 
     pub(crate) fn get_results_condition(&self, height: Height) -> RecordCondition {

@@ -1,12 +1,16 @@
 //! Collects the inputs of retention, and carries out its plan.
 
-use dervanta_types::Height;
+use dervanta_storage::{HeightLog, SnapshotStore, StoragePath};
+use dervanta_types::{ChainId, Height};
 
 use super::retention::{RetentionInputs, compute_retention_plan};
-use crate::{ChainError, StoredChain};
+use crate::store::Store;
+use crate::{ChainError, ChainOptions, StoredChain};
 
 /// Pruning removes unpublished records only to keep this much of the disk free.
 const MIN_FREE_BYTES: u64 = 4 << 30;
+/// What a start needs besides its snapshots, to rewrite the last segments and to store new blocks.
+const START_FREE_BYTES: u64 = 512 << 20;
 
 /// What the readers of the store have asked pruning to keep.
 #[derive(Clone, Copy, Default)]
@@ -21,6 +25,52 @@ pub(crate) struct RetentionHolds {
     pub min_provable_height: Option<Height>,
 }
 
+/// Applies the retention of `options` without writing, if the `free_bytes` of a pruning node's disk
+/// do not suffice for its next snapshot. It removes only as many of the oldest blocks and results as
+/// that needs, since the publisher and the index have yet to state what they lack.
+pub fn prune_full_disk(
+    chain_id: &ChainId,
+    options: &ChainOptions,
+    free_bytes: u64,
+) -> Result<(), ChainError> {
+    let directory = StoragePath::from(&options.data_directory);
+    let snapshots = SnapshotStore::open_read_only(directory.join("snapshots"))?;
+    let snapshot_heights = Vec::from_iter(snapshots.list_heights().into_iter().map(Height));
+    let Some(newest_height) = snapshot_heights.last() else { return Ok(()) };
+    let snapshot_bytes = snapshots.read_manifest(newest_height.0).unwrap_or_default().size_bytes;
+    let deficit_bytes = (START_FREE_BYTES + 2 * snapshot_bytes).saturating_sub(free_bytes);
+    if options.is_archive || deficit_bytes == 0 {
+        return Ok(());
+    }
+    let store = Store::open_read_only(directory, chain_id)?;
+    let logs = &store.logs;
+    let plan = compute_retention_plan(&RetentionInputs {
+        // Every snapshot stays, with the blocks above it.
+        replay_bases: snapshot_heights.clone(),
+        snapshot_heights,
+        unpublished_height: Some(Height(1)),
+        deficit_bytes,
+        is_archive: store.check_was_archive()?,
+        retained_block_count: options.retained_block_count,
+        retained_bytes: options.retained_bytes,
+        block_segments: logs.blocks.list_segment_sizes(),
+        other_segments: [&logs.results, &logs.history].map(HeightLog::list_segment_sizes).concat(),
+        ..RetentionInputs::default()
+    });
+    let Some(height) = plan.first_retained_height else { return Ok(()) };
+    let get_first_height = || logs.blocks.get_range().map_or(height.0, |range| *range.start());
+    let first_height = get_first_height();
+    logs.blocks.prune_before(height.0)?;
+    // The history records stay, because their leaves need a write first.
+    logs.results.prune_before(height.0.min(get_first_height()))?;
+    if first_height < get_first_height() {
+        let (last_height, message) =
+            (get_first_height() - 1, "pruned blocks, because data_directory is nearly full");
+        tracing::warn!(event = "full_disk_pruned", first_height, last_height, message);
+    }
+    Ok(())
+}
+
 impl StoredChain {
     /// Asks the next pruning to keep the blocks from `height`, which a peer is fetching.
     pub fn defer_pruning(&self, height: Height) {
@@ -31,6 +81,14 @@ impl StoredChain {
     /// Makes pruning keep the records from `height`, beyond `retained_bytes`.
     pub fn set_unpublished_height(&self, height: Height) {
         self.holds.lock().unpublished_height = Some(height);
+    }
+
+    /// Returns whether a snapshot sync would leave a gap in an archive, or in the history that a
+    /// publisher or an index has had since before this start.
+    pub fn needs_every_block(&self) -> bool {
+        let holds = *self.holds.lock();
+        let has_reader = holds.unpublished_height.is_some() || holds.indexed_height.is_some();
+        self.is_archive() || (has_reader && self.start_height > Height(0))
     }
 
     /// Returns the number of final heights from that of [`Self::set_unpublished_height`].

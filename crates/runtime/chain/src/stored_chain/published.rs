@@ -2,6 +2,7 @@
 //!
 //! It writes nothing to the data directory, and holds no lock that a local read or a vote needs.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -35,6 +36,12 @@ pub trait PublishedArchive: BlockArchive + Send + Sync {
     /// Returns the height at which the draw `id` finished.
     fn read_draw_height(&self, id: DrawId) -> Option<Height>;
 
+    /// Returns the height at which the validator `id` was bonded.
+    fn read_bond_height(&self, id: ValidatorId) -> Option<Height>;
+
+    /// Returns the number of reads that have failed, and so have not shown their record to be absent.
+    fn get_failure_count(&self) -> u64;
+
     /// Reports that the chain contradicts the archive's `record_name` of `height`.
     fn report_false_record(&self, record_name: &str, height: Height);
 }
@@ -63,6 +70,7 @@ pub(super) struct PublishedHistory {
 pub(crate) struct PublishedReader<'a> {
     chain: &'a StoredChain,
     history: &'a PublishedHistory,
+    is_inconclusive: Cell<bool>,
 }
 
 impl StoredChain {
@@ -83,7 +91,11 @@ impl StoredChain {
 
     /// Returns `None` if the node has no history store.
     pub(crate) fn open_published(&self) -> Option<PublishedReader<'_>> {
-        Some(PublishedReader { chain: self, history: self.published.get()? })
+        Some(PublishedReader {
+            chain: self,
+            history: self.published.get()?,
+            is_inconclusive: Cell::new(false),
+        })
     }
 
     /// Returns `local_result`, unless that lacks a record which `read` finds in a history store.
@@ -91,7 +103,7 @@ impl StoredChain {
         &self,
         local_result: ReadResult<T>,
         access: Access,
-        read: impl FnOnce(PublishedReader) -> Option<T>,
+        read: impl FnOnce(&PublishedReader) -> Option<T>,
     ) -> ReadResult<T> {
         use ErrorCode::{Pruned, Unavailable};
         match (local_result, self.open_published()) {
@@ -101,7 +113,9 @@ impl StoredChain {
             ) => {
                 access.require_disk()?;
                 match access {
-                    Access::Remote => read(reader).ok_or(error.into()),
+                    Access::Remote => {
+                        read(&reader).ok_or_else(|| reader.explain_failure(error).into())
+                    }
                     _ => Err(ReadError::RequiresRemote(error)),
                 }
             }
@@ -111,6 +125,20 @@ impl StoredChain {
 }
 
 impl PublishedReader<'_> {
+    /// Returns whether a read that yielded nothing may succeed if it is repeated.
+    pub fn is_inconclusive(&self) -> bool {
+        self.is_inconclusive.get()
+    }
+
+    fn explain_failure(&self, local_error: ApiError) -> ApiError {
+        if !self.is_inconclusive() {
+            return local_error;
+        }
+        let message = "this node lacks the record, and its read of a history store has failed or is \
+                       unfinished; retry, or use an archive node";
+        self.chain.head.create_error(ErrorCode::Unavailable, message.into())
+    }
+
     pub fn read_history_record(&self, height: Height) -> Option<Arc<HistoryRecord>> {
         let fetch_record = || {
             let record = self.fetch_verified(
@@ -152,9 +180,17 @@ impl PublishedReader<'_> {
         let block = self.read_block(height)?;
         let child = self.chain.load_final_block(height.get_next()).map(|child| child.block);
         let certificate = (child.or_else(|| self.read_block(height.get_next())))
-            .and_then(|child| child.header.parent_certificate.clone())
-            .unwrap_or_else(|| Certificate::create_placeholder(&block.header));
-        Some(FinalBlock { block, certificate })
+            .and_then(|child| child.header.parent_certificate.clone());
+        // The block exists, and its child may be published later.
+        self.is_inconclusive.set(certificate.is_none());
+        Some(FinalBlock { block, certificate: certificate? })
+    }
+
+    /// Returns the heights that the archives state for the bond of validator `id`, unverified.
+    pub fn list_bond_heights(&self, id: ValidatorId) -> Vec<Height> {
+        let heights =
+            self.history.archives.iter().filter_map(|archive| archive.read_bond_height(id));
+        heights.filter(|&height| Height(0) < height && height <= self.chain.get_height()).collect()
     }
 
     /// Returns the height whose results hold the record of the draw `id`.
@@ -214,6 +250,7 @@ impl PublishedReader<'_> {
             let block = block.or_else(|| self.fetch_block(known_height, block_id))?;
             ids.lock().insert(known_height.get_previous()?, block.header.parent_id);
         }
+        self.is_inconclusive.set(true);
         None
     }
 
@@ -248,7 +285,14 @@ impl PublishedReader<'_> {
         let PublishedHistory { archives, preferred_index, .. } = self.history;
         let first_index = preferred_index.load(Ordering::Relaxed);
         (first_index..archives.len()).chain(0..first_index).find_map(|index| {
-            read(&*archives[index]).inspect(|_| preferred_index.store(index, Ordering::Relaxed))
+            let archive = &*archives[index];
+            let (failure_count, value) = (archive.get_failure_count(), read(archive));
+            if value.is_some() {
+                preferred_index.store(index, Ordering::Relaxed);
+            } else if archive.get_failure_count() != failure_count {
+                self.is_inconclusive.set(true);
+            }
+            value
         })
     }
 }

@@ -193,6 +193,8 @@ fn move_to_import(directory: &StoragePath, records: &UnverifiedRecords) -> Resul
     {
         heights.iter().try_for_each(|range| move_records(log, import_log, range))?;
         log.truncate_after(last_height)?;
+        // This removes the torn tail that an interrupted call has left as a kept file.
+        import_log.salvage_records(|_, _| Ok::<_, ChainError>(()))?;
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ use dervanta_types::api::BlockResponse;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
 
+use crate::published::{TestStore, configure_fixture, start_new_node};
 use crate::support::*;
 
 const PROPOSER: ValidatorId = ValidatorId(4);
@@ -87,4 +88,25 @@ async fn node_that_has_pruned_the_bond_keeps_the_fee_recipient_across_a_restart(
     node.stop_node().await;
     let node = fixture.start_node().await;
     assert_eq!(node.api.get_json::<BlockResponse>("/v1/blocks/42").await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_node_finds_the_fee_recipient_in_a_store_that_names_the_bond_truly_falsely_or_not() {
+    for bond_height in [Some(Height(1)), Some(Height(50)), None] {
+        let mut fixture = create_fixture();
+        configure_fixture(&mut fixture);
+        let mut archive = fixture.start_node().await;
+        let expected = propose_and_leave(&fixture, &mut archive, 3).await;
+        let node = start_new_node(&mut fixture, &mut archive).await;
+        let mut store = TestStore::new(&archive);
+        store.bond_height = bond_height;
+        node.chain.stored.set_published_archives(vec![Box::new(store)]);
+        // Each request searches at least one of the five heights.
+        let mut responses = Vec::new();
+        for _ in 0..6 {
+            responses.push(send_request::<BlockResponse>(node.api.build_get("/v1/blocks/5")).await);
+        }
+        assert!(responses.iter().flatten().all(|response| *response == expected));
+        assert_eq!(responses.pop(), Some(Ok(expected)));
+    }
 }

@@ -1,6 +1,7 @@
 //! Clients' reads of pruned heights, from true, false and unresponsive history stores.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use dervanta_chain::{BlockArchive, Chain, PublishedArchive};
 use dervanta_types::api::*;
@@ -23,11 +24,29 @@ pub struct TestStore {
     is_false: bool,
     /// Reads block while this is locked for writing.
     stall_lock: Arc<RwLock<()>>,
+    /// The reads of this height's block and results fail, unless it is 0.
+    failing_height: Arc<AtomicU64>,
+    failure_count: Arc<AtomicU64>,
+    /// What it states as the height of every bond.
+    pub bond_height: Option<Height>,
 }
 
 impl TestStore {
     pub fn new(archive: &Node) -> Self {
-        Self { chain: archive.chain.clone(), is_false: false, stall_lock: Arc::default() }
+        Self {
+            chain: archive.chain.clone(),
+            is_false: false,
+            stall_lock: Arc::default(),
+            failing_height: Arc::default(),
+            failure_count: Arc::default(),
+            bond_height: None,
+        }
+    }
+
+    fn check_availability(&self, height: Height) -> Option<()> {
+        let is_failing = self.failing_height.load(Ordering::Relaxed) == height.0;
+        self.failure_count.fetch_add(is_failing.into(), Ordering::Relaxed);
+        (!is_failing).then_some(())
     }
 
     fn open_archive(&self) -> PeerArchive<'_> {
@@ -38,6 +57,7 @@ impl TestStore {
 
 impl BlockArchive for TestStore {
     fn read_block(&self, height: Height) -> Option<FinalBlock> {
+        self.check_availability(height)?;
         let mut stored = self.open_archive().read_block(height)?;
         if self.is_false && stored.block.batches.pop().is_none() {
             Arc::make_mut(&mut stored.block.header).timestamp_ms += 1;
@@ -46,6 +66,7 @@ impl BlockArchive for TestStore {
     }
 
     fn read_results(&self, height: Height) -> Option<BlockResults> {
+        self.check_availability(height)?;
         let record = self.open_archive().0.read_results_record(height)?;
         let mut results: BlockResults = encoding::decode_versioned(&record).unwrap();
         if self.is_false {
@@ -72,7 +93,17 @@ impl PublishedArchive for TestStore {
     fn read_draw_height(&self, id: DrawId) -> Option<Height> {
         let stored = self.open_archive().0;
         let mut heights = (1..=SNAPSHOT_HEIGHT.0).map(Height);
-        heights.find(|&height| self.is_false || stored.list_finished_draws(height).contains(&id))
+        heights.find(|&height| {
+            self.is_false || stored.list_indexed_ids(height).unwrap_or_default().0.contains(&id)
+        })
+    }
+
+    fn read_bond_height(&self, _: ValidatorId) -> Option<Height> {
+        self.bond_height
+    }
+
+    fn get_failure_count(&self) -> u64 {
+        self.failure_count.load(Ordering::Relaxed)
     }
 
     fn report_false_record(&self, record_name: &str, height: Height) {
@@ -81,7 +112,7 @@ impl PublishedArchive for TestStore {
 }
 
 /// Extends `archive`, and returns a pruning node that has only its snapshot and the next block.
-async fn start_new_node(fixture: &mut Fixture, archive: &mut Node) -> Node {
+pub async fn start_new_node(fixture: &mut Fixture, archive: &mut Node) -> Node {
     let block_count = SNAPSHOT_HEIGHT.0 + 1 - archive.chain.head.get_height().0;
     let anchor = archive.commit_empty_blocks(block_count as usize).pop().unwrap();
     fixture.options.data_directory.set_file_name("new-data");
@@ -129,7 +160,7 @@ fn create_fixture() -> Fixture {
     })
 }
 
-fn configure_fixture(fixture: &mut Fixture) {
+pub fn configure_fixture(fixture: &mut Fixture) {
     fixture.options.snapshot_interval = 100;
     fixture.limits.read_wait_timeout = std::time::Duration::from_secs(25);
 }
@@ -172,6 +203,24 @@ async fn new_pruning_node_answers_like_an_archive_despite_a_false_store() {
     let paths = ["/v1/blocks/1/body", "/v1/draws/0/ticket-proof?account=0"].map(String::from);
     assert_same_responses([&archive, &node], list_paths(&[1, 2, 150, 300]).chain(paths)).await;
     assert!(read_all_files(&fixture.options.data_directory) == files);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_read_of_a_store_yields_neither_410_nor_a_placeholder_certificate() {
+    let mut fixture = create_fixture();
+    let (mut archive, queries) = start_archive(&mut fixture).await;
+    let node = start_new_node(&mut fixture, &mut archive).await;
+    let store = TestStore::new(&archive);
+    node.chain.stored.set_published_archives(vec![Box::new(store.clone())]);
+    store.failing_height.store(2, Ordering::Relaxed);
+    let paths = ["/v1/blocks/1/body", "/v1/blocks/2"].map(String::from);
+    for path in &paths {
+        assert_eq!(node.api.get_refusal(path).await, (503, ErrorCode::Unavailable), "{path}");
+    }
+    let results = node.api.get_receipts(&queries[2..], 0).await.results;
+    assert_eq!(results[0].cause, Some(UnknownCause::Unavailable));
+    store.failing_height.store(0, Ordering::Relaxed);
+    assert_same_responses([&archive, &node], paths).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

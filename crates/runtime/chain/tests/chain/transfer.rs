@@ -3,8 +3,10 @@
 use std::fs;
 use std::sync::Arc;
 
-use dervanta_chain::{ChainError, ChainRuntime, VerifiedSnapshot, open_chain_with};
-use dervanta_crypto::{Hash, hash_bytes};
+use dervanta_chain::{
+    ChainError, ChainRuntime, VerifiedSnapshot, open_chain_with, prune_full_disk,
+};
+use dervanta_crypto::{Hash, Sampler, hash_bytes};
 use dervanta_log_capture::capture_events;
 use dervanta_state::{SnapshotError, State};
 use dervanta_storage::{HeightLog, SnapshotManifest};
@@ -101,6 +103,83 @@ async fn rejects_snapshot_that_differs_from_its_anchor_and_publishes_nothing() {
     let parent_receipt_root = scenario.blocks[5].block.header.parent_receipt_root;
     check_rejection(payload, &Header { parent_receipt_root, ..anchor.clone() });
     assert_eq!(node.chain.stored.list_snapshot_heights(), [Height(30), Height(40)]);
+}
+
+/// Most fields are variable-length integers, or start with a tag or a length. Each case replaces up to
+/// three of them, close to each other, with extreme values.
+#[tokio::test]
+async fn snapshot_with_several_forged_fields_is_rejected_without_a_panic() {
+    const CASES_PER_OFFSET: u64 = 40;
+    let scenario = Scenario::create().await;
+    let (chain_id, payload, anchor) =
+        (scenario.fixture.genesis.chain_id, &scenario.payload, scenario.get_anchor());
+    let state = State::read_snapshot(chain_id, &payload[..]).unwrap();
+    let preamble_end = 8 + u64::from_le_bytes(*payload.first_chunk().unwrap()) as usize;
+    let check_forgery = |forgery: &[u8]| {
+        let result = State::read_peer_snapshot(chain_id, anchor, forgery);
+        if let Some(other) = result.ok().filter(|other| other.check_header(anchor).is_ok()) {
+            assert_eq!(other.get_statement(), state.get_statement());
+        }
+    };
+
+    let upgrade = encoding::encode(state.membership.get_upgrade());
+    let offsets = (0..payload.len()).filter(|&offset| payload[offset..].starts_with(&upgrade));
+    for offset in offsets {
+        // The highest version, no signal, and an activation at height 0.
+        let (mut forgery, fields) = (payload.clone(), (u32::MAX, 0u8, Some(0u64)));
+        forgery.splice(offset..offset + upgrade.len(), encoding::encode(&fields));
+        check_forgery(&forgery);
+    }
+
+    let values = [0, 1, 2, u16::MAX.into(), u32::MAX.into(), u64::MAX - 1, u64::MAX];
+    let mut sampler = Sampler::new(hash_bytes(&[b"forged fields"]));
+    for offset in (8..payload.len() - 8).filter(|&offset| payload[offset] < 8) {
+        for _ in 0..CASES_PER_OFFSET {
+            let mut forgery = payload.clone();
+            let [first, second] = [0, 4].map(|start| start + 1 + sampler.sample_below(3) as usize);
+            for distance in [second, first, 0].into_iter().skip(sampler.sample_below(2) as usize) {
+                let value = values[sampler.sample_below(values.len() as u64) as usize];
+                let bytes = match sampler.sample_below(3) {
+                    0 => encoding::encode(&Some(value)),
+                    _ => encoding::encode(&value),
+                };
+                forgery.splice(offset + distance..=offset + distance, bytes);
+            }
+            if offset < preamble_end {
+                let size_bytes = (preamble_end - 8 + forgery.len() - payload.len()) as u64;
+                forgery[..8].copy_from_slice(&size_bytes.to_le_bytes());
+            }
+            check_forgery(&forgery);
+        }
+    }
+}
+
+#[tokio::test]
+async fn installation_that_stops_before_its_manifest_still_raises_oldest_height() {
+    let scenario = Scenario::create().await;
+    let node = scenario.fixture.start_node().await;
+    let snapshot = verify_payload(&node, &scenario.payload, scenario.get_anchor()).unwrap();
+    interrupt_installation(&scenario.fixture, node, snapshot, "manifest").await;
+    let node = scenario.fixture.start_node().await;
+    assert_eq!(node.chain.stored.get_oldest_height(), SNAPSHOT_HEIGHT.get_next());
+}
+
+#[tokio::test]
+async fn full_disk_is_pruned_to_the_retention_before_a_start() {
+    let mut fixture = Fixture::new();
+    (fixture.options.is_archive, fixture.options.retained_block_count) = (false, 1000);
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(100);
+    node.stop_node().await;
+    let prune_disk = |fixture: &Fixture, free_bytes| {
+        prune_full_disk(&fixture.genesis.chain_id, &fixture.options, free_bytes).unwrap();
+        HeightLog::open_read_only(fixture.get_data_path("blocks")).unwrap().get_range().unwrap()
+    };
+    assert_eq!(prune_disk(&fixture, 0), 1..=100);
+    fixture.options.retained_block_count = 1;
+    assert_eq!(prune_disk(&fixture, u64::MAX), 1..=100);
+    assert_eq!(prune_disk(&fixture, 0), 65..=100);
+    assert_eq!(fixture.start_node().await.chain.head.get_height(), Height(100));
 }
 
 #[tokio::test]

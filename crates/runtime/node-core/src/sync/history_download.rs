@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_chain::{BlockArchive, Chain, ChainError, PublishedArchive, VerifiedSnapshot};
-use dervanta_history_store::HistoryStore;
+use dervanta_history_store::{HistoryStore, SEGMENT_HEIGHT_COUNT, StoreManifest};
 use dervanta_sync::{FinalityVerifier, PinnedBlock, TrustRoot};
 use dervanta_transfer::FinalityVerdict;
 use dervanta_types::{BlockId, Checkpoint, FinalBlock, Height};
 
+use super::backoff::Backoff;
+use super::history_availability::StoreAvailability;
 use super::history_search::HistorySearch;
+use super::history_snapshots::SnapshotAttempts;
 use super::history_source::HistorySource;
-use super::service::verify_snapshot;
 use crate::executor::Executor;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -26,6 +28,9 @@ const FAILURE_COST: Duration = Duration::from_secs(20);
 const COST_DECAY_DIVISOR: u32 = 16;
 /// Interval between two passes over the heights whose results the node cannot recompute.
 const IMPORT_INTERVAL: Duration = Duration::from_secs(600);
+/// How long a manifest is used while the node lacks blocks, and while it lacks none.
+const MANIFEST_MAX_AGES: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(600));
+const MAX_BACKFILL_DELAY: Duration = Duration::from_secs(60);
 
 /// What the host passes to the executor before the next step.
 pub enum TipUpdate {
@@ -58,8 +63,11 @@ pub struct HistoryDownloader {
     /// The tip's height after the last update, so that another one shows the progress of peers.
     expected_height: Height,
     peer_progress_time: Duration,
-    /// The snapshots that were false or unreadable, each with the position of its source.
-    rejected_snapshots: BTreeSet<(usize, Height)>,
+    snapshot_attempts: SnapshotAttempts,
+    /// By the position of their source.
+    availabilities: BTreeMap<usize, StoreAvailability>,
+    /// By the position of a source, and the highest height of a gap that it has not supplied.
+    backfill_backoffs: BTreeMap<(usize, Height), Backoff>,
     /// By the position of their source.
     searches: BTreeMap<usize, HistorySearch>,
     /// The last height of the current pass over the importable results.
@@ -91,7 +99,9 @@ impl HistoryDownloader {
             checkpoint: None,
             expected_height: chain.head.get_height(),
             peer_progress_time: Duration::ZERO,
-            rejected_snapshots: BTreeSet::new(),
+            snapshot_attempts: SnapshotAttempts::default(),
+            availabilities: BTreeMap::new(),
+            backfill_backoffs: BTreeMap::new(),
             searches: BTreeMap::new(),
             import_height: None,
             next_import_time: Duration::ZERO,
@@ -108,6 +118,7 @@ impl HistoryDownloader {
         free_bytes: u64,
     ) -> anyhow::Result<(Option<TipUpdate>, Duration)> {
         self.sort_sources(now);
+        self.poll_manifests(now);
         let has_backfilled =
             self.backfill_gaps(now)? || self.search_gaps(now)? || self.import_results(now)?;
         let height = self.chain.head.get_height();
@@ -116,6 +127,7 @@ impl HistoryDownloader {
         {
             self.peer_progress_time = now;
         }
+        self.snapshot_attempts.remove_reached(height);
         self.checkpoint =
             self.checkpoint.into_iter().chain(checkpoint).find(|value| value.height > height);
         let timeout = self
@@ -129,6 +141,27 @@ impl HistoryDownloader {
         };
         let delay = if has_backfilled || update.is_some() { Duration::ZERO } else { POLL_INTERVAL };
         Ok((update, delay))
+    }
+
+    fn poll_manifests(&mut self, now: Duration) {
+        let is_idle = self.chain.head.is_synced() && self.chain.stored.list_block_gaps().is_empty();
+        let max_age = if is_idle { MANIFEST_MAX_AGES.1 } else { MANIFEST_MAX_AGES.0 };
+        let expects_segments = self.chain.head.get_height().0 > 2 * SEGMENT_HEIGHT_COUNT;
+        for source in &self.sources {
+            let availability = self.availabilities.entry(source.position).or_default();
+            availability.poll_manifest(source, now, max_age, expects_segments);
+        }
+    }
+
+    /// Returns `None` while `source` is unavailable.
+    fn get_manifest(&self, source: &HistorySource) -> Option<&StoreManifest> {
+        self.availabilities.get(&source.position)?.manifest.as_ref()
+    }
+
+    /// Returns the indices of the sources that answered the last read of their manifest.
+    fn list_available_indices(&self) -> Vec<usize> {
+        let indices = 0..self.sources.len();
+        indices.filter(|&index| self.get_manifest(&self.sources[index]).is_some()).collect()
     }
 
     /// The fastest source goes first. The others' costs decay, so that each is measured again.
@@ -155,14 +188,24 @@ impl HistoryDownloader {
     fn backfill_gaps(&mut self, now: Duration) -> Result<bool, ChainError> {
         let (stored, mut has_stored) = (self.chain.stored.clone(), false);
         let block_heights = stored.list_block_gaps().into_iter().map(|gap| Height(*gap.end()));
-        for height in
-            BTreeSet::from_iter(block_heights.chain(stored.list_repairable_history_heights()))
-        {
-            for index in 0..self.sources.len() {
-                if stored.backfill_height(&self.sources[index], height)? {
+        let heights =
+            BTreeSet::from_iter(block_heights.chain(stored.list_repairable_history_heights()));
+        self.backfill_backoffs.retain(|(_, height), _| heights.contains(height));
+        for height in heights {
+            for index in self.list_available_indices() {
+                let source = &self.sources[index];
+                let backoff = self.backfill_backoffs.entry((source.position, height)).or_default();
+                if !backoff.is_due(now) {
+                    continue;
+                }
+                if stored.backfill_height(source, height)? {
                     self.record_success(now, index);
                     has_stored = true;
                     break;
+                }
+                // Nothing verifies the tip's block until its child has arrived.
+                if height < stored.get_height() {
+                    backoff.record_failure(now, MAX_BACKFILL_DELAY);
                 }
             }
         }
@@ -173,8 +216,13 @@ impl HistoryDownloader {
     fn search_gaps(&mut self, now: Duration) -> Result<bool, ChainError> {
         let (stored, mut is_searching) = (&self.chain.stored, false);
         for source in &self.sources {
+            let Some(last_height) = self.get_manifest(source).map(|manifest| manifest.last_height)
+            else {
+                continue;
+            };
             let search = self.searches.entry(source.position).or_default();
-            let heights = search.search_segment(now, source, &stored.list_block_gaps());
+            let heights =
+                search.search_segment(now, source, last_height, &stored.list_block_gaps());
             is_searching |= heights.is_some();
             for height in heights.unwrap_or_default() {
                 stored.backfill_height(source, height)?;
@@ -185,7 +233,8 @@ impl HistoryDownloader {
 
     /// Reads the results of the next importable height. Returns whether the pass continues.
     fn import_results(&mut self, now: Duration) -> Result<bool, ChainError> {
-        if now < self.next_import_time {
+        let indices = self.list_available_indices();
+        if now < self.next_import_time || indices.is_empty() {
             return Ok(false);
         }
         let (stored, previous_height) = (self.chain.stored.clone(), self.import_height);
@@ -197,7 +246,8 @@ impl HistoryDownloader {
             return Ok(false);
         };
         let Some(max_bytes) = stored.read_max_results_bytes(height) else { return Ok(true) };
-        for (index, source) in self.sources.iter().enumerate() {
+        for index in indices {
+            let source = &self.sources[index];
             let Some(bytes) = source.read_results_bytes(height, max_bytes) else { continue };
             // A peer may have supplied the results during that read.
             if stored.import_results(height, &bytes)?
@@ -211,20 +261,20 @@ impl HistoryDownloader {
         Ok(true)
     }
 
-    /// An archive needs every block anyway, so it takes a snapshot only if no store has the next one.
+    /// A node that needs every block takes a snapshot only if no store has the next one.
     fn fetch_update(
         &mut self,
         now: Duration,
         free_bytes: u64,
     ) -> anyhow::Result<Option<TipUpdate>> {
-        let is_archive = self.chain.stored.is_archive();
-        for is_block in [is_archive, !is_archive] {
-            for index in 0..self.sources.len() {
+        let prefers_blocks = self.chain.stored.needs_every_block();
+        for is_block in [prefers_blocks, !prefers_blocks] {
+            for index in self.list_available_indices() {
                 let update = match is_block {
                     true => self
                         .fetch_block(index)
                         .map(|block| (block.get_height(), TipUpdate::Block(block))),
-                    false => (self.fetch_snapshot(index, free_bytes)?).map(|snapshot| {
+                    false => (self.fetch_snapshot(now, index, free_bytes)?).map(|snapshot| {
                         (snapshot.get_height(), TipUpdate::Snapshot(snapshot.into()))
                     }),
                 };
@@ -264,11 +314,16 @@ impl HistoryDownloader {
     /// Tries the newest snapshot of a source between the tip and the checkpoint.
     fn fetch_snapshot(
         &mut self,
+        now: Duration,
         source_index: usize,
         free_bytes: u64,
     ) -> anyhow::Result<Option<VerifiedSnapshot>> {
         let source = &self.sources[source_index];
-        let Some((height, anchor_id)) = self.find_snapshot(source) else { return Ok(None) };
+        let Some(height) = self.find_snapshot(now, source) else { return Ok(None) };
+        self.snapshot_attempts.record_attempt((source.position, height), now);
+        let Some(anchor_id) = self.prove_block_id(source, height.get_next()) else {
+            return Ok(None);
+        };
         let skipped_heights = self.expected_height.get_next()..=height;
         if let Some(pin) = self.pinned_block.filter(|pin| skipped_heights.contains(&pin.height)) {
             let Some(block_id) = self.prove_block_id(source, pin.height) else { return Ok(None) };
@@ -278,58 +333,15 @@ impl HistoryDownloader {
                 .get_manifest()
                 .edit_fields(|manifest| manifest.verified_block = Some(pin))?;
         }
-        match self.download_snapshot(source, height, anchor_id, free_bytes) {
-            Err(error @ ChainError::InvalidSnapshot { .. }) => {
-                source.report_failure(error);
-                self.rejected_snapshots.insert((source.position, height));
-                Ok(None)
-            }
-            Err(error @ ChainError::DamagedDownload(_)) => {
-                tracing::warn!(%error, "downloading the snapshot again");
-                Ok(None)
-            }
-            snapshot => Ok(Some(snapshot?)),
-        }
+        let attempts = &mut self.snapshot_attempts;
+        Ok(attempts.fetch_snapshot(&self.chain, source, (height, anchor_id), free_bytes)?)
     }
 
-    /// Returns the height of a snapshot, and the proven ID of the next block.
-    fn find_snapshot(&self, source: &HistorySource) -> Option<(Height, BlockId)> {
+    fn find_snapshot(&self, now: Duration, source: &HistorySource) -> Option<Height> {
         let heights = self.expected_height.get_next()..self.checkpoint?.height;
-        let height = source.read_manifest()?.snapshot_heights.into_iter().rfind(|&height| {
+        self.get_manifest(source)?.snapshot_heights.iter().copied().rfind(|&height| {
             heights.contains(&height)
-                && !self.rejected_snapshots.contains(&(source.position, height))
-        })?;
-        Some((height, self.prove_block_id(source, height.get_next())?))
-    }
-
-    fn download_snapshot(
-        &self,
-        source: &HistorySource,
-        height: Height,
-        anchor_id: BlockId,
-        free_bytes: u64,
-    ) -> Result<VerifiedSnapshot, ChainError> {
-        let reject_snapshot = |cause: &str| ChainError::InvalidSnapshot {
-            anchor_height: height.get_next(),
-            cause: cause.into(),
-        };
-        let offer = (source.read_offer(height))
-            .filter(|offer| {
-                offer.anchor.compute_id() == anchor_id && offer.manifest.is_well_formed()
-            })
-            .ok_or_else(|| reject_snapshot("its descriptor is missing or false"))?;
-        // A false manifest is detected only after its download, and a full disk stops the node.
-        if offer.manifest.size_bytes > free_bytes / 2 {
-            return Err(reject_snapshot("it exceeds half of the free space of data_directory"));
-        }
-        let mut download = self.chain.stored.begin_download(height, (*offer.manifest).clone())?;
-        for index in download.list_missing_chunks() {
-            if !download
-                .write_chunk(index, &source.read_chunk(height, index).unwrap_or_default())?
-            {
-                return Err(reject_snapshot(&format!("chunk {index} is missing or false")));
-            }
-        }
-        verify_snapshot(&self.chain, download, &offer.anchor)
+                && self.snapshot_attempts.is_due((source.position, height), now)
+        })
     }
 }

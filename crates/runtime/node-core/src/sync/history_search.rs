@@ -23,11 +23,12 @@ pub(super) struct HistorySearch {
 
 impl HistorySearch {
     /// Searches one segment, and returns the highest published height of each of the ascending `gaps`
-    /// in it. Returns `None` between passes.
+    /// in it. Returns `None` between passes. `last_height` is that of the store's manifest.
     pub fn search_segment(
         &mut self,
         now: Duration,
         source: &HistorySource,
+        last_height: Height,
         gaps: &[RangeInclusive<u64>],
     ) -> Option<Vec<Height>> {
         if gaps.is_empty() || (self.max_height.is_none() && now < self.next_pass_time) {
@@ -35,10 +36,10 @@ impl HistorySearch {
         }
         self.segment_count = self.max_height.map_or(0, |_| self.segment_count + 1);
         self.next_pass_time = now + MIN_PASS_INTERVAL + self.segment_count * SEGMENT_INTERVAL;
-        let max_height =
-            self.max_height.take().or_else(|| Some(source.read_manifest()?.last_height.0))?;
+        let max_height = self.max_height.take().unwrap_or(last_height.0);
         let height = max_height.min(*gaps.iter().rfind(|gap| *gap.start() <= max_height)?.end());
-        let heights = source.list_block_heights(Height(height))?;
+        // The next pass repeats a failed read.
+        let heights = source.list_block_heights(Height(height)).unwrap_or_default();
         self.max_height =
             Some(height.next_multiple_of(SEGMENT_HEIGHT_COUNT) - SEGMENT_HEIGHT_COUNT);
         Some(

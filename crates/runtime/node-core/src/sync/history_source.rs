@@ -2,40 +2,48 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use dervanta_chain::{BlockArchive, PublishedArchive};
-use dervanta_history_store::{HistoryStore, RecordKind, StoreManifest};
+use dervanta_history_store::{HistoryStore, HistoryStoreError, RecordKind, StoreManifest};
 use dervanta_sync::{HistoryLeaf, SnapshotOffer, prove_record};
 use dervanta_types::encoding::{Versioned, decode_versioned};
 use dervanta_types::*;
 use parking_lot::Mutex;
 
-/// A failed chunk costs the whole download.
-const CHUNK_ATTEMPT_COUNT: usize = 3;
-
-/// Logs each failed read, and treats its object as absent.
+/// A read that yields nothing is logged if it has failed, and counted if it may succeed later.
 pub(super) struct HistorySource {
     store: HistoryStore,
     /// The position among `history_urls`, from 1. The log omits a URL, which may hold a password.
     pub position: usize,
     /// The estimated duration of a step with this source.
     pub cost: Duration,
+    failure_count: AtomicU64,
     /// The leaves of the last valid path, most of which the path of the next height shares.
     path_leaves: Mutex<BTreeMap<Height, HistoryLeaf>>,
 }
 
 impl HistorySource {
     pub fn new(store: HistoryStore, position: usize) -> Self {
-        Self { store, position, cost: Duration::ZERO, path_leaves: Mutex::default() }
+        Self {
+            store,
+            position,
+            cost: Duration::ZERO,
+            failure_count: AtomicU64::new(0),
+            path_leaves: Mutex::default(),
+        }
     }
 
     pub fn report_failure(&self, error: impl Display) {
         tracing::warn!(event = "history_url_failed", position = self.position, %error, "cannot use --history-url");
     }
 
+    /// Returns `None` if the store is unavailable. An absent or invalid manifest is empty.
     pub fn read_manifest(&self) -> Option<StoreManifest> {
-        self.check_result(self.store.read_manifest())
+        let result = self.store.read_manifest();
+        let is_available = !result.as_ref().is_err_and(HistoryStoreError::is_unavailable);
+        self.check_result(result).or(is_available.then(StoreManifest::default))
     }
 
     /// Returns `None` after a failed read.
@@ -45,12 +53,11 @@ impl HistorySource {
 
     pub fn read_offer(&self, height: Height) -> Option<SnapshotOffer> {
         let bytes = self.check_result(self.store.read_snapshot_descriptor(height))??;
-        self.check_result(decode_versioned(&bytes))
+        self.decode_record(&bytes)
     }
 
     pub fn read_chunk(&self, height: Height, index: usize) -> Option<Vec<u8>> {
-        (0..CHUNK_ATTEMPT_COUNT)
-            .find_map(|_| self.check_result(self.store.read_snapshot_chunk(height, index)))?
+        self.check_result(self.store.read_snapshot_chunk(height, index))?
     }
 
     /// Returns the ID of the block of `height`, if the published records link it to `checkpoint`.
@@ -87,10 +94,17 @@ impl HistorySource {
     ) -> Option<T> {
         let bytes =
             self.check_result(self.store.read_record(height, kind, kind.get_max_bytes()))??;
-        self.check_result(decode_versioned(&bytes))
+        self.decode_record(&bytes)
     }
 
-    fn check_result<T>(&self, result: Result<T, impl Display>) -> Option<T> {
+    fn decode_record<T: Versioned + serde::de::DeserializeOwned>(&self, bytes: &[u8]) -> Option<T> {
+        decode_versioned(bytes).map_err(|error| self.report_failure(error)).ok()
+    }
+
+    fn check_result<T>(&self, result: Result<T, HistoryStoreError>) -> Option<T> {
+        if result.as_ref().is_err_and(HistoryStoreError::is_unavailable) {
+            self.failure_count.fetch_add(1, Ordering::Relaxed);
+        }
         result.map_err(|error| self.report_failure(error)).ok()
     }
 }
@@ -119,6 +133,14 @@ impl PublishedArchive for HistorySource {
 
     fn read_draw_height(&self, id: DrawId) -> Option<Height> {
         self.check_result(self.store.read_draw_height(id))?
+    }
+
+    fn read_bond_height(&self, id: ValidatorId) -> Option<Height> {
+        self.check_result(self.store.read_bond_height(id))?
+    }
+
+    fn get_failure_count(&self) -> u64 {
+        self.failure_count.load(Ordering::Relaxed)
     }
 
     fn report_false_record(&self, record_name: &str, height: Height) {

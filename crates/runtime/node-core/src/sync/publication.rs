@@ -4,13 +4,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use dervanta_chain::Chain;
+use dervanta_chain::genesis::Genesis;
 use dervanta_history_store::{
     HistoryStoreError, Publication, PublishedChain, Publisher, RecordKind,
 };
 use dervanta_storage::{HeightSet, StoragePath};
 use dervanta_sync::{list_offered_heights, read_offer};
 use dervanta_types::encoding::{decode_versioned, encode_versioned};
-use dervanta_types::{DrawId, FinalBlock, Height};
+use dervanta_types::{DrawId, FinalBlock, Height, ValidatorId};
 use tracing::{info, warn};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,8 +26,6 @@ pub struct HistoryPublisher {
     publisher: Publisher,
     /// The heights that the node is restoring in each log, with the time of their last change.
     incomplete_heights: Option<(Vec<HeightSet>, Duration)>,
-    /// The gaps of each log that publication has passed. They are published again as they fill.
-    skipped_heights: [HeightSet; 3],
     /// The tip's height, with the time of its last change.
     tip_height: Option<(u64, Duration)>,
 }
@@ -36,18 +35,16 @@ impl HistoryPublisher {
     pub fn new(chain: &Chain, directory: StoragePath, name: &str) -> Self {
         let publisher = Publisher::new(directory, chain.head.get_genesis().chain_id, name);
         chain.stored.set_unpublished_height(publisher.get_unpublished_height());
-        Self {
-            publisher,
-            incomplete_heights: None,
-            skipped_heights: Default::default(),
-            tip_height: None,
-        }
+        Self { publisher, incomplete_heights: None, tip_height: None }
     }
 
     /// Publishes at most one object, and returns the delay until the next step.
     pub fn run_step(&mut self, chain: &Chain, now: Duration) -> Duration {
         let result = self.publish_object(chain, now);
         chain.stored.set_unpublished_height(self.publisher.get_unpublished_height());
+        if let Some(error) = self.publisher.take_genesis_error() {
+            warn!(event = "history_publication_failed", %error, "cannot publish the genesis");
+        }
         match result {
             Ok(None) => return POLL_INTERVAL,
             Ok(Some(Publication::Segment(heights))) => {
@@ -98,30 +95,15 @@ impl HistoryPublisher {
         self.incomplete_heights.take_if(|(previous, _)| *previous != heights);
         let (heights, change_time) = &*self.incomplete_heights.get_or_insert((heights, now));
         let is_stalled = now >= *change_time + REPAIR_TIMEOUT;
-        let all_heights = HeightSet::from_iter(heights.iter().flat_map(HeightSet::iter).cloned());
-        for (skipped_heights, heights) in self.skipped_heights.iter_mut().zip(heights) {
-            for gap in skipped_heights.clone() {
-                if (is_stalled || !all_heights.overlaps(&gap))
-                    && let Some(restored_heights) = heights.gaps(&gap).next()
-                {
-                    self.publisher.rewind_to(Height(*restored_heights.start()))?;
-                    skipped_heights.remove(gap);
-                }
-            }
-        }
-        let next_height = self.publisher.load_position()?;
-        for (skipped_heights, heights) in self.skipped_heights.iter_mut().zip(heights) {
-            for gap in heights.iter() {
-                if is_stalled || *gap.start() < next_height.0 {
-                    skipped_heights.insert(gap.clone());
-                } else {
-                    end_height = end_height.min(*gap.start());
-                }
-            }
+        let gaps = heights.iter().filter(|_| !is_stalled).flat_map(HeightSet::iter);
+        let awaited_heights = HeightSet::from_iter(gaps.cloned());
+        let next_height = self.publisher.read_position()?;
+        if let Some(gap) = awaited_heights.iter().find(|gap| *gap.start() >= next_height.0) {
+            end_height = end_height.min(*gap.start());
         }
         let last_height = Height(end_height.saturating_sub(1));
         let is_paused = end_height > tip_height;
-        self.publisher.run_step(&PublishedRange { chain, last_height, is_paused })
+        self.publisher.run_step(&PublishedRange { chain, last_height, is_paused, awaited_heights })
     }
 }
 
@@ -129,6 +111,7 @@ struct PublishedRange<'a> {
     chain: &'a Chain,
     last_height: Height,
     is_paused: bool,
+    awaited_heights: HeightSet,
 }
 
 impl PublishedChain for PublishedRange<'_> {
@@ -139,12 +122,32 @@ impl PublishedChain for PublishedRange<'_> {
             ..=self.last_height
     }
 
+    fn list_stored_heights(&self, kind: RecordKind) -> HeightSet {
+        // The logs have the order of a segment's records.
+        self.chain.stored.list_intact_heights().swap_remove(kind as usize)
+    }
+
+    fn list_awaited_heights(&self) -> HeightSet {
+        self.awaited_heights.clone()
+    }
+
     fn is_paused(&self) -> bool {
         self.is_paused
     }
 
     fn list_genesis_files(&self) -> Vec<StoragePath> {
         self.chain.head.get_genesis().list_state_files()
+    }
+
+    fn find_genesis_fault(&self, directory: &StoragePath) -> Option<String> {
+        let chain_id = Genesis::open(directory)
+            .and_then(|genesis| genesis.load_state())
+            .map(|state| state.chain_id);
+        match chain_id {
+            Ok(chain_id) if chain_id == self.chain.head.get_genesis().chain_id => None,
+            Ok(chain_id) => Some(format!("{directory} has the genesis of chain {chain_id}")),
+            Err(error) => Some(error.to_string()),
+        }
     }
 
     fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>> {
@@ -159,8 +162,8 @@ impl PublishedChain for PublishedRange<'_> {
         }
     }
 
-    fn list_finished_draws(&self, height: Height) -> Vec<DrawId> {
-        self.chain.stored.list_finished_draws(height)
+    fn list_indexed_ids(&self, height: Height) -> Option<(Vec<DrawId>, Vec<ValidatorId>)> {
+        self.chain.stored.list_indexed_ids(height)
     }
 
     fn are_records_equivalent(&self, kind: RecordKind, local: &[u8], published: &[u8]) -> bool {

@@ -35,7 +35,7 @@ pub(crate) struct SyncConfig {
     pub checkpoints: CheckpointConfig,
     /// It holds the operator's confirmation of a pause.
     pub key_directory: StoragePath,
-    /// Whether the node has an index history to protect.
+    /// Whether the node has an index history or a published history to protect.
     pub has_index: bool,
     /// Seeds the choice of peers.
     pub seed: Hash,

@@ -43,6 +43,9 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Gives the file at `path` to the owner of its directory.
     fn inherit_owner(&self, path: &Path) -> io::Result<()>;
 
+    /// Sets the permission bits `mode` of `path`, and clears none.
+    fn add_permissions(&self, path: &Path, mode: u32) -> io::Result<()>;
+
     /// Atomically moves `old_path` to `new_path`, and replaces a file there.
     fn rename_entry(&self, old_path: &Path, new_path: &Path) -> io::Result<()>;
 

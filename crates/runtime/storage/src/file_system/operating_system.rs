@@ -60,6 +60,14 @@ impl FileSystem for OsFileSystem {
         lchown(path, Some(path.with_file_name(".").metadata()?.uid()), None)
     }
 
+    fn add_permissions(&self, path: &Path, mode: u32) -> io::Result<()> {
+        let old_mode = fs::metadata(path)?.mode();
+        if old_mode & mode == mode {
+            return Ok(());
+        }
+        fs::set_permissions(path, Permissions::from_mode(old_mode | mode))
+    }
+
     fn rename_entry(&self, old_path: &Path, new_path: &Path) -> io::Result<()> {
         fs::rename(old_path, new_path)
     }

@@ -120,6 +120,11 @@ impl StoragePath {
         self.file_system.link_file(&self.path, &link_path.path).add_context("link", &link_path.path)
     }
 
+    /// Sets the permission bits `mode`, and clears none.
+    pub fn add_permissions(&self, mode: u32) -> Result<()> {
+        self.file_system.add_permissions(&self.path, mode).add_context("chmod", &self.path)
+    }
+
     /// Durably creates the directory and its missing ancestors with `mode`, less the umask.
     pub(super) fn create_directories(&self, mode: u32) -> Result<()> {
         let missing_directories: Vec<Self> = (self.path.ancestors())

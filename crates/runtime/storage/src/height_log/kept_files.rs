@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
 
-use crate::error::Result;
+use crate::error::{Result, StorageError};
 use crate::file_system::{HeightDirectory, StoragePath};
 
 /// Whether the log can take a kept file's records without its owner's verification.
@@ -37,7 +37,7 @@ pub(super) struct KeptFile {
 impl KeptFile {
     pub fn get_path(&self, directory: &HeightDirectory) -> StoragePath {
         let extension = format!("{}.{}", self.number, self.trust.get_extension());
-        directory.get_file_path(self.first_height).with_added_extension(extension)
+        directory.format_path(self.first_height, 0).with_added_extension(extension)
     }
 
     fn parse_path(directory: &HeightDirectory, path: &StoragePath) -> Option<Self> {
@@ -72,6 +72,32 @@ impl KeptFiles {
         trust: Trust,
     ) -> Result<()> {
         self.link_file(directory, &directory.get_file_path(first_height), first_height, trust)
+    }
+
+    /// Prepares the replacement of the segment of `first_height`, whose read has failed with `error`.
+    pub fn keep_unreadable_segment(
+        &self,
+        directory: &HeightDirectory,
+        first_height: u64,
+        error: &StorageError,
+    ) -> Result<()> {
+        if !error.is_metadata_damage() {
+            return self.keep_segment(directory, first_height, Trust::Original);
+        }
+        directory.advance_generation(first_height);
+        Ok(())
+    }
+
+    /// Keeps the files of earlier generations that a repair of the file system has made accessible.
+    pub fn keep_abandoned_files(&self, directory: &HeightDirectory) -> Result<()> {
+        for (first_height, path) in directory.list_abandoned_paths() {
+            if path.exists() {
+                self.link_file(directory, &path, first_height, Trust::Original)?;
+                path.remove_file()?;
+                path.get_parent().sync_directory()?;
+            }
+        }
+        Ok(())
     }
 
     /// Durably makes every file [`Trust::Unverified`], so that no removed record returns.

@@ -78,6 +78,7 @@ impl HeightLog {
         let tail =
             first_heights.last().map(|&height| recover_tail(&directory, &kept_files, height));
         let log = Self::from_parts(directory, kept_files, first_heights, tail.transpose()?);
+        log.kept_files.keep_abandoned_files(&log.directory)?;
         log.restore_kept_records()?;
         log.sync()?;
         Ok(log)
@@ -429,7 +430,8 @@ fn recover_tail(
         Ok(tail) if tail.check_is_complete()? => Ok(tail),
         Ok(tail) => tail.rewrite(tail.get_last_height(), &[], None, keep_file),
         Err(error) if error.is_unreadable() => {
-            keep_file(Trust::Original)?;
+            kept_files.keep_unreadable_segment(directory, first_height, &error)?;
+            let path = directory.get_file_path(first_height);
             Segment::create(&path, first_height, first_height, |_| Ok(None::<&[u8]>))
         }
         Err(error) => Err(error),

@@ -4,7 +4,6 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 
-use super::kept_files::Trust;
 use super::segment::{MAX_SEGMENT_HEIGHTS, Segment, compute_first_height};
 use super::{HeightLog, MAX_HEIGHT_RECORD_BYTES};
 use crate::error::{Result, discard_corruption};
@@ -253,7 +252,16 @@ impl HeightLog {
                 self.insert_lost_segment(first_height, height, record)
             }
             Err(error) if error.is_unreadable() => {
-                self.keep_segment(first_height, Trust::Original)?;
+                // A new segment that starts above a damaged inode needs no other name.
+                if !error.is_metadata_damage()
+                    || compute_first_height(height, record) <= first_height
+                {
+                    self.kept_files.keep_unreadable_segment(
+                        &self.directory,
+                        first_height,
+                        &error,
+                    )?;
+                }
                 self.insert_lost_segment(first_height, height, record)
             }
             Err(error) => Err(error),

@@ -1,13 +1,10 @@
 //! Gets back the records that a read error has hidden, and those that lie behind damage.
 
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
-
 use super::HeightLog;
 use super::kept_files::{KeptFile, Trust};
 use super::segment::{Segment, compute_height_range};
 use crate::error::{Result, StorageError};
-use crate::file_system::{DataFile, StoragePath};
+use crate::file_system::DataFile;
 use crate::header::DATA_OFFSET;
 use crate::record::search_records;
 
@@ -29,23 +26,32 @@ impl HeightLog {
     ) -> Result<(), E> {
         self.restore_kept_records()?;
         let suspect_heights = std::mem::take(&mut *self.suspect_segments.lock());
-        let mut files = Vec::new();
-        for first_height in suspect_heights {
-            if self.repeat_failed_reads(first_height) {
-                files.push((first_height, self.directory.get_file_path(first_height)));
-            }
-        }
-        let kept_files = self.kept_files.list_files();
+        let segment_heights =
+            suspect_heights.into_iter().filter(|&height| self.repeat_failed_reads(height));
+        let mut files = Vec::from_iter(segment_heights.map(|first_height| (first_height, None)));
         files.extend(
-            kept_files.iter().map(|file| (file.first_height, file.get_path(&self.directory))),
+            self.kept_files.list_files().into_iter().map(|file| (file.first_height, Some(file))),
         );
-        files.sort_by_key(|(first_height, _)| *first_height);
-        for (first_height, path) in files.into_iter().rev() {
-            for (height, record) in self.find_missing_records(&path, first_height).iter().rev() {
-                verify_record(*height, record)?;
+        files.sort_unstable();
+        for (first_height, kept_file) in files.into_iter().rev() {
+            let path = kept_file.map_or_else(
+                || self.directory.get_file_path(first_height),
+                |file| file.get_path(&self.directory),
+            );
+            let heights = compute_height_range(first_height);
+            let (mut records, is_complete) = DataFile::open_read_only(&path)
+                .map_or((Vec::new(), false), |file| search_records(&file, DATA_OFFSET, &heights));
+            records.sort_by_key(|record| record.sequence);
+            for record in records.iter().rev().filter(|record| !self.has_record(record.sequence)) {
+                verify_record(record.sequence, &record.payload)?;
             }
+            let kept_heights = match is_complete {
+                true => Vec::from_iter(records.iter().map(|record| record.sequence)),
+                false => heights.collect(),
+            };
+            kept_file.map_or(Ok(()), |file| self.remove_if_superseded(file, &kept_heights))?;
         }
-        Ok(kept_files.into_iter().try_for_each(|file| self.remove_if_superseded(file))?)
+        Ok(())
     }
 
     /// Writes the lost records that a [`Trust::Original`] file locates, also above the range.
@@ -88,43 +94,20 @@ impl HeightLog {
         !errors.is_empty()
     }
 
-    /// Searches the file at `path` for the records that the log cannot read.
-    fn find_missing_records(&self, path: &StoragePath, first_height: u64) -> Vec<(u64, Vec<u8>)> {
-        let heights = compute_height_range(first_height);
-        let missing_heights =
-            BTreeSet::from_iter(heights.clone().filter(|&height| !self.has_record(height)));
-        let file = DataFile::open_read_only(path).ok().filter(|_| !missing_heights.is_empty());
-        let records =
-            file.into_iter().flat_map(|file| search_records(&file, DATA_OFFSET, &heights).0);
-        let records = records.filter(|record| missing_heights.contains(&record.sequence));
-        let mut records = Vec::from_iter(records.map(|record| (record.sequence, record.payload)));
-        records.sort_by_key(|(height, _)| *height);
-        records
-    }
-
-    fn remove_if_superseded(&self, file: KeptFile) -> Result<()> {
-        if !self.compute_kept_heights(file).all(|height| self.has_record(height)) {
+    /// Removes `file` if the log durably has `kept_heights`, the only ones that it may hold.
+    fn remove_if_superseded(&self, file: KeptFile, kept_heights: &[u64]) -> Result<()> {
+        if !kept_heights.iter().all(|&height| self.has_record(height)) {
             return Ok(());
         }
         self.sync()?;
         let _rewrite_guard = self.rewrite_lock.lock();
         self.write_guard.lock().run_write(|| {
             // A rewrite may have lost a record since its read.
-            match self.compute_kept_heights(file).all(|height| self.is_intact(height)) {
+            match kept_heights.iter().all(|&height| self.is_intact(height)) {
                 true => self.kept_files.remove_file(&self.directory, file),
                 false => Ok(()),
             }
         })
-    }
-
-    /// Returns the heights of which `file` may have a record.
-    fn compute_kept_heights(&self, file: KeptFile) -> RangeInclusive<u64> {
-        match self.load_kept_file(file) {
-            Ok(segment) if segment.check_is_complete().unwrap_or(false) => {
-                file.first_height..=segment.get_last_height()
-            }
-            _ => compute_height_range(file.first_height),
-        }
     }
 
     fn load_kept_file(&self, file: KeptFile) -> Result<Segment> {

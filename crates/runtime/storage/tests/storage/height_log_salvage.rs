@@ -119,3 +119,23 @@ fn only_offers_the_records_of_an_earlier_release_and_erased_ones() {
     log.prune_before(33).unwrap();
     assert!(!path.with_added_extension("0.unreadable").exists());
 }
+
+#[test]
+fn repairs_a_segment_with_a_damaged_inode_under_another_name() {
+    let disk = create_disk();
+    [1, 33]
+        .into_iter()
+        .for_each(|height| disk.set_inode_damaged(format_segment_path(height), true));
+    let log = open_log(&disk);
+    assert!(log.read(5).unwrap_err().is_unreadable() && log.is_damaged(5));
+    log.repair(5, &generate_bytes(5, PAYLOAD_BYTES)).unwrap();
+    assert_eq!(open_log(&disk).read(5).unwrap(), Some(generate_bytes(5, PAYLOAD_BYTES)));
+
+    [1, 33]
+        .into_iter()
+        .for_each(|height| disk.set_inode_damaged(format_segment_path(height), false));
+    let log = open_log(&disk);
+    assert_heights(&log, 1..=40, PAYLOAD_BYTES);
+    salvage_records(&log, false);
+    assert_eq!(disk.list_files("/log").len(), 2);
+}

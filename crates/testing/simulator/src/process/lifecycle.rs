@@ -87,7 +87,7 @@ impl Simulation {
                 ..DutyOptions::default()
             },
             checkpoints: CheckpointConfig { urls: vec!["simulated".into()], ..Default::default() },
-            has_index: false,
+            has_index: node.settings.has_history_directory,
             seed: Hash(self.random.random()),
         };
         let core =

@@ -1,7 +1,9 @@
 //! Schedules with real keys that concentrate on disks, clocks, checkpoints and synchronization.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use dervanta_history_store::{HistoryStore, RecordKind, SEGMENT_HEIGHT_COUNT};
 use dervanta_node_core::store_confirmation;
 use dervanta_types::{Height, MAX_BATCH_BYTES, PROTOCOL_VERSION};
 use rand::RngExt;
@@ -62,6 +64,7 @@ impl Schedule {
         self.require_repair()?;
         self.simulation.run_until_recovered(RECOVERY_TIMEOUT)?;
         let max_recovery_time = self.simulation.get_time() - start_time;
+        self.require_publication()?;
         let simulation = &mut self.simulation;
         for index in 0..simulation.nodes.len() {
             simulation.check_reads(index, (1..=simulation.get_final_height().0 + 1).map(Height))?;
@@ -85,6 +88,31 @@ impl Schedule {
             }
         }
         Ok(())
+    }
+
+    /// Runs until the store has each record that a correct publisher holds of a complete segment.
+    fn require_publication(&mut self) -> Result<(), Violation> {
+        let (simulation, mut keys) = (&self.simulation, BTreeSet::new());
+        let nodes = simulation.iter_correct_nodes().map(|index| &simulation.nodes[index]);
+        for node in nodes.filter(|node| node.settings.has_history_directory) {
+            let Some(chain) = node.get_chain() else { continue };
+            let last_height =
+                node.height.0.saturating_sub(1) / SEGMENT_HEIGHT_COUNT * SEGMENT_HEIGHT_COUNT;
+            let heights = chain.stored.get_first_block_height()..=Height(last_height);
+            keys.extend(node.inventory.records.iter().filter(|key| heights.contains(&key.1)));
+        }
+        let store =
+            HistoryStore::new(simulation.history_stores[0].clone(), simulation.keys.get_chain_id());
+        let is_published = |&(log_name, height): &RecordKey| {
+            let kind = match log_name {
+                "blocks" => RecordKind::Block,
+                "results" => RecordKind::Results,
+                _ => RecordKind::HistoryRecord,
+            };
+            matches!(store.read_record(height, kind, usize::MAX), Ok(Some(_)))
+        };
+        let condition = "the publication of every stored record";
+        self.run_with_operators(RECOVERY_TIMEOUT, condition, |_| keys.iter().all(is_published))
     }
 
     /// An archive owes every record, and another node the blocks and history records that it says

@@ -9,10 +9,13 @@ use std::time::Duration;
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{ChainOptions, UpgradeTrust, open_chain, prepare_upgrade};
+use dervanta_crypto::hash_bytes;
 use dervanta_history_store::{HistoryStore, PublishedChain, Publisher, RecordKind};
+use dervanta_membership::Validator;
 use dervanta_node_core::HistoryPublisher;
-use dervanta_storage::StoragePath;
-use dervanta_types::encoding::{decode_versioned, encode_versioned};
+use dervanta_storage::{HeightSet, SnapshotManifest, StoragePath};
+use dervanta_sync::SnapshotOffer;
+use dervanta_types::encoding::{decode, decode_versioned, encode, encode_versioned};
 use dervanta_types::*;
 use serde_json::Value;
 
@@ -109,11 +112,19 @@ impl Fixture {
 
     /// Writes the store `edited`, whose checksums are valid.
     fn edit_records(&self, edit_record: impl Fn(u64, RecordKind, &mut Vec<u8>)) {
+        self.publish_edited_store(&edit_record, None);
+    }
+
+    fn publish_edited_store(
+        &self,
+        edit_record: &dyn Fn(u64, RecordKind, &mut Vec<u8>),
+        snapshot: Option<(SnapshotOffer, Vec<u8>)>,
+    ) {
         let directory = self.workspace.get_path("edited");
         _ = fs::remove_dir_all(&directory);
         let mut publisher =
             Publisher::new(StoragePath::from(directory), self.store.get_chain_id(), "test");
-        let chain = EditedChain { fixture: self, edit_record: &edit_record };
+        let chain = EditedChain { fixture: self, edit_record, snapshot };
         while publisher.run_step(&chain).unwrap().is_some() {}
     }
 
@@ -128,9 +139,58 @@ impl Fixture {
             }
         });
     }
+
+    /// Publishes a snapshot before the first block with a transaction, in which `owner` receives the
+    /// fees of that block. The block and the descriptor match it. Returns the snapshot's height.
+    fn forge_snapshot(&self, owner: AccountId) -> u64 {
+        let genesis = Genesis::open(self.workspace.get_path("devnet/genesis")).unwrap();
+        let mut state = genesis.load_state().unwrap();
+        let mut block = loop {
+            let height = state.tip.height.get_next();
+            let bytes = self.store.read_record(height, RecordKind::Block, usize::MAX).unwrap();
+            let block: FinalBlock = decode_versioned(&bytes.unwrap()).unwrap();
+            if block.block.count_transactions() > 0 {
+                break block.block;
+            }
+            state.execute_block(&block);
+        };
+        let height = state.tip.height;
+        let proposer = state.membership.get_validator(block.header.proposer).unwrap().clone();
+        let (mut bytes, old_bytes) = (encode(&state.membership), encode(&proposer));
+        let offset = bytes.windows(old_bytes.len()).position(|window| window == old_bytes).unwrap();
+        bytes.splice(offset..offset + old_bytes.len(), encode(&Validator { owner, ..proposer }));
+        state.membership = decode(&bytes).unwrap();
+        state.defer_roots();
+        state.update_roots();
+        let mut payload = Vec::new();
+        state.write_snapshot(&mut payload).unwrap();
+
+        let header = Arc::make_mut(&mut block.header);
+        (header.parent_state_root, header.parent_state_signature) = (state.tip.state_root, None);
+        let certificate = Certificate::create_placeholder(header);
+        let chunk_hashes = vec![hash_bytes(&[&payload]).0];
+        let offer = SnapshotOffer {
+            height,
+            manifest: SnapshotManifest { size_bytes: payload.len() as u64, chunk_hashes }.into(),
+            anchor: block.header.clone(),
+            certificate: certificate.clone(),
+            anchor_proof: None,
+            skipped_bytes: None,
+        };
+        let block_bytes = encode_versioned(&FinalBlock { block, certificate });
+        let replace_block = |record_height, kind, bytes: &mut Vec<u8>| {
+            if (record_height, kind) == (height.0 + 1, RecordKind::Block) {
+                bytes.clone_from(&block_bytes);
+            }
+        };
+        self.publish_edited_store(&replace_block, Some((offer, payload)));
+        height.0
+    }
 }
 
 struct EditedChain<'a> {
+    /// A descriptor, and the only chunk of its snapshot.
+    snapshot: Option<(SnapshotOffer, Vec<u8>)>,
     fixture: &'a Fixture,
     edit_record: &'a dyn Fn(u64, RecordKind, &mut Vec<u8>),
 }
@@ -138,6 +198,18 @@ struct EditedChain<'a> {
 impl PublishedChain for EditedChain<'_> {
     fn get_heights(&self) -> RangeInclusive<Height> {
         Height(1)..=self.fixture.tip.height
+    }
+
+    fn list_stored_heights(&self, _: RecordKind) -> HeightSet {
+        HeightSet::new()
+    }
+
+    fn list_awaited_heights(&self) -> HeightSet {
+        HeightSet::new()
+    }
+
+    fn find_genesis_fault(&self, _: &StoragePath) -> Option<String> {
+        None
     }
 
     fn is_paused(&self) -> bool {
@@ -154,10 +226,10 @@ impl PublishedChain for EditedChain<'_> {
         (!bytes.is_empty()).then_some(bytes)
     }
 
-    fn list_finished_draws(&self, height: Height) -> Vec<DrawId> {
+    fn list_indexed_ids(&self, height: Height) -> Option<(Vec<DrawId>, Vec<ValidatorId>)> {
         let is_finished =
             |&id: &DrawId| self.fixture.store.read_draw_height(id).unwrap() == Some(height);
-        (0..100).map(DrawId).filter(is_finished).collect()
+        Some(((0..100).map(DrawId).filter(is_finished).collect(), Vec::new()))
     }
 
     fn are_records_equivalent(&self, _: RecordKind, _: &[u8], _: &[u8]) -> bool {
@@ -165,15 +237,15 @@ impl PublishedChain for EditedChain<'_> {
     }
 
     fn get_snapshot_height(&self) -> Option<Height> {
-        None
+        self.snapshot.as_ref().map(|(offer, _)| offer.height)
     }
 
     fn describe_snapshot(&self, _: Height) -> Option<(Vec<u8>, usize)> {
-        None
+        self.snapshot.as_ref().map(|(offer, _)| (encode_versioned(offer), 1))
     }
 
     fn read_snapshot_chunk(&self, _: Height, _: usize) -> Option<Vec<u8>> {
-        None
+        self.snapshot.as_ref().map(|(_, payload)| payload.clone())
     }
 }
 
@@ -261,6 +333,37 @@ fn names_the_height_of_a_damaged_snapshot_genesis_or_draw_object() {
         }
         fs::write(&path, original).unwrap();
     }
+}
+
+#[test]
+fn names_the_height_of_a_forged_snapshot_and_executes_nothing_on_it() {
+    let fixture = Fixture::publish_archive(3, "devnet.tar.xz");
+    // An execution panics at the fee of an account that does not exist.
+    for owner in [AccountId(0), AccountId(u32::MAX)] {
+        let (height, tip) = (fixture.forge_snapshot(owner), fixture.tip);
+        for arguments in ["edited".into(), format!("edited --checkpoint {tip}")] {
+            fixture.assert_bad_height(
+                &arguments,
+                height,
+                "its snapshot differs from the execution",
+            );
+        }
+        let arguments = format!("edited --from-height {} --checkpoint {tip}", height + 1);
+        fixture.assert_bad_height(&arguments, height, "do not link its snapshot");
+    }
+}
+
+#[test]
+fn pinned_block_proves_the_snapshot_at_which_a_verification_starts() {
+    let fixture = Fixture::publish_archive(3, "devnet.tar.xz");
+    let (height, block_id) =
+        (fixture.tip.height, fixture.assert_verified("store")["block_id"].clone());
+    let arguments = format!(
+        "store --from-height {} --checkpoint {height}:",
+        fixture.get_snapshot_height() + 1,
+    );
+    fixture.assert_verified(&format!("{arguments}{}", block_id.as_str().unwrap()));
+    fixture.assert_bad_height(&format!("{arguments}{}", BlockId([1; 32])), height.0, "trusted");
 }
 
 #[test]

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use dervanta_history_store::{HistoryStore, HistoryStoreError, ObjectSource, RecordKind};
 use dervanta_log_capture::capture_events;
-use dervanta_storage::StoragePath;
+use dervanta_storage::{StorageError, StoragePath};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Checkpoint, Height};
 
 use super::trust::{Fixture, LOG_NAMES, YEAR_MS};
+use crate::sync::GapFiller;
 use crate::sync::history_download::{HistoryDownloader, TipUpdate};
 use crate::sync::publication::HistoryPublisher;
 
@@ -261,5 +262,151 @@ fn slow_store_supplies_only_one_height_beside_a_fast_one() {
             .unwrap();
     }
     assert_eq!(node.chain.stored.list_block_gaps(), []);
-    assert_eq!(time_ms.load(Ordering::Relaxed), 2 * 900 + 2 * 99);
+    // Each store's manifest takes one read, and each height two.
+    assert_eq!(time_ms.load(Ordering::Relaxed), 3 * 900 + 1 + 2 * 99);
+}
+
+/// Each read for which `is_failing` holds fails, and costs a timeout of virtual time.
+struct FailingSource<F> {
+    directory: StoragePath,
+    is_failing: F,
+    time_ms: Arc<AtomicU64>,
+}
+
+impl<F: Fn(&str, u64) -> bool + Send + Sync> ObjectSource for FailingSource<F> {
+    fn read_range(
+        &self,
+        name: &str,
+        offset: u64,
+        size_bytes: usize,
+    ) -> Result<Option<Vec<u8>>, HistoryStoreError> {
+        if !(self.is_failing)(name, self.time_ms.load(Ordering::Relaxed)) {
+            return self.directory.read_range(name, offset, size_bytes);
+        }
+        self.time_ms.fetch_add(10_000, Ordering::Relaxed);
+        let cause = std::io::ErrorKind::TimedOut.into();
+        Err(StorageError::Io { path: name.into(), operation: "read", cause }.into())
+    }
+}
+
+/// Runs a downloader until `is_finished`, and returns the virtual seconds that this takes. Each of
+/// `faults` selects the failing reads of one copy of the store of `peer`, by name and time in ms.
+fn download_with_faults(
+    node: &mut Fixture,
+    (peer, checkpoint): &(Fixture, Checkpoint),
+    faults: &[fn(&str, u64) -> bool],
+    is_finished: impl Fn(&Fixture) -> bool,
+) -> u64 {
+    let time_ms = Arc::new(AtomicU64::new(0));
+    let stores = faults.iter().map(|&is_failing| {
+        let (directory, time_ms) = (peer.get_path("history").into(), time_ms.clone());
+        HistoryStore::new(FailingSource { directory, is_failing, time_ms }, node.genesis.chain_id)
+    });
+    let mut downloader = HistoryDownloader::new(node.chain.clone(), stores.collect(), None);
+    while !is_finished(node) {
+        let now = Duration::from_millis(time_ms.load(Ordering::Relaxed));
+        assert!(now.as_secs() < 3600, "the node is at height {}", node.chain.stored.get_height());
+        match downloader.run_step(now, Some(*checkpoint), u64::MAX).unwrap() {
+            (Some(TipUpdate::Block(block)), _) => _ = node.writer.apply_block(&block).unwrap(),
+            (Some(TipUpdate::Snapshot(snapshot)), _) => {
+                _ = node.writer.install_snapshot(*snapshot).unwrap()
+            }
+            (None, delay) => _ = time_ms.fetch_add(delay.as_millis() as u64, Ordering::Relaxed),
+        }
+    }
+    time_ms.load(Ordering::Relaxed) / 1000
+}
+
+#[test]
+fn takes_a_snapshot_after_its_reads_have_failed() {
+    let mut node = Fixture::new(YEAR_MS);
+    let source = publish_chain(&node, 0);
+    // Only the snapshot leads past the first segment.
+    let is_failing = |name: &str, time_ms| {
+        name.ends_with("064.segment") || (name.ends_with(".snapshot") && time_ms < 100_000)
+    };
+    download_with_faults(&mut node, &source, &[is_failing], |node| {
+        node.chain.stored.get_height().0 == 100
+    });
+    assert_eq!(node.chain.stored.get_oldest_height(), Height(71));
+}
+
+#[test]
+fn silent_store_costs_no_timeout_for_each_block() {
+    let mut node = Fixture::new(YEAR_MS);
+    let source = publish_chain(&node, 0);
+    let is_finished = |node: &Fixture| node.chain.stored.get_height().0 == 100;
+    let seconds =
+        download_with_faults(&mut node, &source, &[|_, _| false, |_, _| true], is_finished);
+    assert_eq!(seconds, 15);
+}
+
+#[test]
+fn fills_a_gap_below_a_segment_whose_reads_fail() {
+    let mut node = Fixture::with_options(YEAR_MS, true);
+    let source = publish_chain(&node, 0);
+    extend_chain(&mut node, 135, 0);
+    let mut node = node.lose_records(&["blocks"], 2..=101);
+    download_with_faults(&mut node, &source, &[|name, _| name.ends_with("128.segment")], |node| {
+        node.chain.stored.list_block_gaps() == [65..=101]
+    });
+    assert!(node.chain.stored.load_final_block(Height(2)).is_some());
+}
+
+#[test]
+fn warns_of_a_store_without_the_chain() {
+    let mut node = Fixture::new(YEAR_MS);
+    extend_chain(&mut node, 135, 0);
+    let empty_peer = node.create_peer();
+    let events = capture_events(|| download_history(&mut node, &[&empty_peer], None));
+    assert_eq!(events[0]["event"], "history_url_failed");
+    assert!(events[0]["error"].as_str().unwrap().contains("no valid manifest.json"), "{events:?}");
+}
+
+#[test]
+fn pruning_publisher_catches_up_by_blocks_and_not_by_a_snapshot() {
+    let mut node = Fixture::new(YEAR_MS);
+    let (peer, checkpoint) = publish_chain(&node, 0);
+    extend_chain(&mut node, 5, 0);
+    let mut node = node.restart_node(|_| {});
+    let _publisher = create_publisher(&node);
+    download_history(&mut node, &[&peer], Some(checkpoint));
+    assert_blocks(&node, &peer, 1, 100);
+    assert_eq!(node.chain.stored.get_oldest_height(), Height(1));
+}
+
+#[test]
+fn restarted_publisher_completes_the_segments_that_it_passed_before() {
+    let (mut node, is_block_published) =
+        (Fixture::with_options(YEAR_MS, true), |node: &Fixture| {
+            open_store(node).read_record(Height(7), RecordKind::Block, 1 << 20).unwrap().is_some()
+        });
+    extend_chain(&mut node, 135, 0);
+    let block = node.chain.stored.load_final_block(Height(7)).unwrap();
+    let node = node.lose_records(&["blocks"], 7..=7);
+    let mut publisher = create_publisher(&node);
+    [0, 120].into_iter().for_each(|seconds| publish_objects(&mut publisher, &node, seconds));
+    assert!(!is_block_published(&node));
+    node.chain.stored.repair_blocks(vec![block]).unwrap();
+    publish_objects(&mut create_publisher(&node), &node, 0);
+    assert!(is_block_published(&node));
+}
+
+#[test]
+fn repeats_a_replay_whose_genesis_was_unreadable() {
+    let mut node = Fixture::with_options(YEAR_MS, true);
+    extend_chain(&mut node, 10, 0);
+    let node = node.lose_records(&["results"], 2..=2);
+    let (path, backup_path) = (node.genesis.get_ledger_path(), node.get_path("ledger.bin"));
+    let mut gap_filler = GapFiller::new(None);
+    let mut run_steps = |seconds: std::ops::Range<u64>| {
+        for now in seconds.map(Duration::from_secs) {
+            gap_filler.run_step(&node.chain.stored, now).unwrap();
+        }
+        node.chain.stored.read_results_record(Height(2)).is_some()
+    };
+    fs::rename(&path, &backup_path).unwrap();
+    assert!(!run_steps(0..60));
+    fs::rename(&backup_path, &path).unwrap();
+    assert!(run_steps(60..120));
 }

@@ -1,26 +1,31 @@
 //! Writes a node's segments and snapshots to a directory, which other publishers may share.
 //!
 //! An object is staged, fsynced and then linked under its name, so it is complete or absent, and is
-//! never overwritten. It counts as published once it has been read back and compared.
+//! replaced only if it is damaged. It counts as published once it has been read back and compared.
+
+mod genesis;
+mod missing_records;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use dervanta_storage::{
-    MAX_HEIGHT_RECORD_BYTES, StagedFile, StoragePath, create_directory, write_file_atomically,
+    HeightSet, MAX_HEIGHT_RECORD_BYTES, StagedFile, StoragePath, create_directory,
+    write_file_atomically,
 };
-use dervanta_types::{ChainId, DrawId, Height};
+use dervanta_types::{ChainId, DrawId, Height, ValidatorId};
 
+use self::genesis::GenesisProgress;
+use self::missing_records::MissingRecords;
 use crate::error::{HistoryStoreError, Result};
 use crate::layout::{
-    Segment, format_draw_name, format_genesis_name, format_manifest_name, format_snapshot_name,
-    get_draw_directory_index,
+    Segment, format_bond_name, format_draw_name, format_manifest_name, format_snapshot_name,
 };
-use crate::reader::GENESIS_PART_BYTES;
 use crate::record_file::{read_record, write_records};
-use crate::{HistoryStore, ObjectSource, RecordKind, StoreManifest};
+use crate::{HistoryStore, RecordKind, StoreManifest};
 
 const FILE_MODE: u32 = 0o644;
+const DIRECTORY_MODE: u32 = 0o755;
 /// The next snapshot is due once the segments after the last one are this many times as large.
 const SEGMENT_TO_SNAPSHOT_RATIO: u64 = 8;
 
@@ -29,17 +34,27 @@ pub trait PublishedChain {
     /// Returns the range from the lowest stored height to the highest whose records are final.
     fn get_heights(&self) -> RangeInclusive<Height>;
 
+    /// Returns the heights whose record of `kind` the node has, as far as it knows without a read.
+    fn list_stored_heights(&self, kind: RecordKind) -> HeightSet;
+
+    /// Returns the heights whose records the node expects soon. A passed segment waits for them.
+    fn list_awaited_heights(&self) -> HeightSet;
+
     /// Returns whether the chain has stopped, so that its last segment may never become complete.
     fn is_paused(&self) -> bool;
 
     /// Returns the files from which a reader loads the state at height 0.
     fn list_genesis_files(&self) -> Vec<StoragePath>;
 
+    /// Returns the reason why `directory` does not hold this chain's state at height 0, if any.
+    fn find_genesis_fault(&self, directory: &StoragePath) -> Option<String>;
+
     /// Returns the encoded record, unless the node lacks it.
     fn read_record(&self, height: Height, kind: RecordKind) -> Option<Vec<u8>>;
 
-    /// Returns the ascending IDs of the draws whose record is in the results of `height`.
-    fn list_finished_draws(&self, height: Height) -> Vec<DrawId>;
+    /// Returns the ascending IDs of the draws that `height` has finished and of the validators that
+    /// it has bonded, unless the node cannot read them.
+    fn list_indexed_ids(&self, height: Height) -> Option<(Vec<DrawId>, Vec<ValidatorId>)>;
 
     /// Returns whether two different encodings of a record are both correct, such as one block with
     /// two commit certificates.
@@ -77,35 +92,55 @@ pub struct Publisher {
     next_height: Option<Height>,
     /// The last height of the newest [`Publication::Tail`].
     tail_height: Height,
+    missing_records: MissingRecords,
+    /// The lowest height of which the last step knew a record that only the node has.
+    pending_height: Option<Height>,
+    genesis: GenesisProgress,
 }
 
 impl Publisher {
     /// `publisher_name` must differ between the publishers of `directory`, and survive a restart.
     pub fn new(directory: StoragePath, chain_id: ChainId, publisher_name: &str) -> Self {
         let position_path = directory.join(format!("{chain_id}/publisher-{publisher_name}"));
-        Self { directory, chain_id, position_path, next_height: None, tail_height: Height(0) }
+        Self {
+            directory,
+            chain_id,
+            position_path,
+            next_height: None,
+            tail_height: Height(0),
+            missing_records: MissingRecords::default(),
+            pending_height: None,
+            genesis: GenesisProgress::default(),
+        }
     }
 
     /// Returns the lowest height that pruning must keep.
     pub fn get_unpublished_height(&self) -> Height {
-        self.next_height.unwrap_or(Height(1))
+        let next_height = self.next_height.unwrap_or(Height(1));
+        self.pending_height.map_or(next_height, |height| height.min(next_height))
     }
 
-    /// Publishes again from `height`, whose records the node has gained.
-    pub fn rewind_to(&mut self, height: Height) -> Result<()> {
-        if height < self.load_position()? { self.store_position(height) } else { Ok(()) }
-    }
-
-    /// Publishes at most one object, and returns `None` if none is due. After an error, the next
-    /// call tries the same object again.
+    /// Publishes at most one object, and returns `None` if none is due. After an error, a later
+    /// call tries the same object again. A false object delays no other segment.
     pub fn run_step(&mut self, chain: &impl PublishedChain) -> Result<Option<Publication>> {
         let (first_height, last_height) = chain.get_heights().into_inner();
-        let next_height = self.load_position()?;
+        // A damaged position can be above the chain.
+        let max_position = Segment::from_height(last_height.get_next()).get_first_height();
+        let next_height = self.read_position()?.min(max_position);
+        let pending_heights = self.find_pending_heights(chain, next_height)?;
+        self.next_height = Some(next_height);
+        self.pending_height = pending_heights.first().map(|heights| Height(*heights.start()));
         let segment = Segment::from_height(next_height.max(first_height));
         if segment.get_last_height() > last_height {
             let heights = segment.get_first_height()..=last_height;
-            if !chain.is_paused() || heights.is_empty() || self.tail_height == last_height {
-                return self.publish_snapshot(chain, next_height);
+            let is_published = self.tail_height == last_height
+                && !pending_heights.overlaps(&segment.get_heights());
+            if !chain.is_paused() || heights.is_empty() || is_published {
+                let Some(segment) = self.select_passed_segment(chain, pending_heights, segment)
+                else {
+                    return self.publish_snapshot(chain, next_height);
+                };
+                return self.publish_heights(chain, segment, segment.get_last_height()).map(Some);
             }
             self.publish_heights(chain, segment, last_height)?;
             self.tail_height = last_height;
@@ -117,20 +152,23 @@ impl Publisher {
             let last_skipped_height = Height(segment.get_first_height().0 - 1);
             return Ok(Some(Publication::Gap(next_height..=last_skipped_height)));
         }
-        let is_complete = self.publish_heights(chain, segment, segment.get_last_height())?;
+        let result = self.publish_heights(chain, segment, segment.get_last_height());
+        match &result {
+            Err(HistoryStoreError::InvalidObject { .. }) => {
+                self.missing_records.insert_segment(segment);
+                self.pending_height.get_or_insert(segment.get_first_height());
+            }
+            Err(_) => return result.map(Some),
+            Ok(_) => {}
+        }
         self.store_position(segment.get_last_height().get_next())?;
-        let heights = segment.get_first_height()..=segment.get_last_height();
-        Ok(Some(if is_complete {
-            Publication::Segment(heights)
-        } else {
-            Publication::Gap(heights)
-        }))
+        result.map(Some)
     }
 
     /// Reads the first unpublished height. An absent or damaged position only repeats comparisons.
-    pub fn load_position(&mut self) -> Result<Height> {
+    pub fn read_position(&self) -> Result<Height> {
         let bytes = self.position_path.read_file()?.unwrap_or_default();
-        Ok(*self.next_height.insert(serde_json::from_slice(&bytes).unwrap_or(Height(1))))
+        Ok(serde_json::from_slice(&bytes).unwrap_or(Height(1)))
     }
 
     fn store_position(&mut self, height: Height) -> Result<()> {
@@ -139,69 +177,55 @@ impl Publisher {
         Ok(())
     }
 
-    /// Publishes `segment` up to `last_height`, and returns whether the store has all of it.
+    /// Publishes `segment` up to `last_height`, and reports whether the store then has all of it.
     fn publish_heights(
-        &self,
+        &mut self,
         chain: &impl PublishedChain,
         segment: Segment,
         last_height: Height,
-    ) -> Result<bool> {
-        chain.list_genesis_files().iter().try_for_each(|path| self.publish_genesis_file(path))?;
-        let is_complete = self.publish_segment(chain, segment, last_height)?;
-        (segment.get_first_height().0..=last_height.0)
-            .try_for_each(|height| self.publish_draws(chain, Height(height)))?;
-        self.update_manifest(last_height)?;
-        Ok(is_complete)
+    ) -> Result<Publication> {
+        self.publish_genesis(chain);
+        let mut unindexed_heights = HeightSet::new();
+        for height in (segment.get_first_height().0..=last_height.0).map(Height) {
+            let Some((draw_ids, validator_ids)) = chain.list_indexed_ids(height) else {
+                unindexed_heights.insert(height.0..=height.0);
+                continue;
+            };
+            let draw_names = draw_ids.into_iter().map(|id| format_draw_name(&self.chain_id, id));
+            let bond_names =
+                validator_ids.into_iter().map(|id| format_bond_name(&self.chain_id, id));
+            self.publish_index_objects(&Vec::from_iter(draw_names.chain(bond_names)), height)?;
+        }
+        self.publish_segment(chain, segment, last_height, &unindexed_heights)?;
+        self.update_manifest(chain, last_height)?;
+        let heights = segment.get_first_height()..=segment.get_last_height();
+        Ok(match self.update_missing_records(segment)? {
+            true => Publication::Segment(heights),
+            false => Publication::Gap(heights),
+        })
     }
 
-    /// A node can run without its genesis ledger, so an unreadable file waits for the next segment.
-    fn publish_genesis_file(&self, path: &StoragePath) -> Result<()> {
-        let file_name = path.get_path().file_name().unwrap_or_default().to_string_lossy();
-        let name = format_genesis_name(&self.chain_id, &file_name);
-        if self.directory.join(&name).exists() {
-            return Ok(());
-        }
-        let Ok(Some(size_bytes)) = path.read_size_bytes() else { return Ok(()) };
-        let read_local =
-            |offset| path.get_parent().read_range(&file_name, offset, GENESIS_PART_BYTES).ok()?;
-        let (staged, offsets) =
-            (self.create_staged_file()?, (0..size_bytes).step_by(GENESIS_PART_BYTES));
-        for offset in offsets.clone() {
-            let Some(bytes) = read_local(offset) else { return Ok(()) };
-            staged.file.write_at(offset, &bytes)?;
-        }
-        self.link_object(&staged, &name)?;
-        for offset in offsets {
-            if self.open_store().read_genesis_part(&file_name, offset)? != read_local(offset) {
-                return Err(HistoryStoreError::reject_object(
-                    &name,
-                    "it differs from the local file",
-                ));
-            }
-        }
-        Ok(())
-    }
-
-    /// Publishes `height` as the finishing height of its draws. Those of one directory share a file.
-    fn publish_draws(&self, chain: &impl PublishedChain, height: Height) -> Result<()> {
-        let ids = chain.list_finished_draws(height);
-        for ids in ids.chunk_by(|&id, &next_id| {
-            get_draw_directory_index(id) == get_draw_directory_index(next_id)
+    /// Publishes `height` under each of `names`. Those of one directory share a file.
+    fn publish_index_objects(&self, names: &[String], height: Height) -> Result<()> {
+        let get_directory = |name: &String| self.directory.join(name).get_parent();
+        for names in names.chunk_by(|name, next_name| {
+            get_directory(name).get_path() == get_directory(next_name).get_path()
         }) {
-            let staged = self.create_staged_file()?;
+            let (staged, directory) = (self.create_staged_file()?, get_directory(&names[0]));
             staged.file.write_at(0, height.0.to_string().as_bytes())?;
             staged.file.sync_data()?;
-            let directory =
-                self.directory.join(format_draw_name(&self.chain_id, ids[0])).get_parent();
-            create_directory(&directory)?;
-            for &id in ids {
-                let name = format_draw_name(&self.chain_id, id);
-                link_if_absent(&staged, &self.directory.join(&name))?;
-                if self.open_store().read_draw_height(id)? != Some(height) {
-                    return Err(HistoryStoreError::reject_object(
-                        &name,
-                        format!("expected height {height}"),
-                    ));
+            self.create_public_directory(directory.clone())?;
+            for name in names {
+                link_if_absent(&staged, &self.directory.join(name))?;
+                if !self.check_index_object(name, height)? {
+                    // It has no checksum, and the node has verified its own height.
+                    let replacement = StagedFile::create(&self.position_path, FILE_MODE)?;
+                    replacement.file.write_at(0, height.0.to_string().as_bytes())?;
+                    replacement.publish(&self.directory.join(name))?;
+                }
+                if !self.check_index_object(name, height)? {
+                    let cause = format!("expected height {height}");
+                    return Err(HistoryStoreError::reject_object(name, cause));
                 }
             }
             directory.sync_directory()?;
@@ -209,17 +233,44 @@ impl Publisher {
         Ok(())
     }
 
-    /// Returns whether the store has the complete segment.
+    fn check_index_object(&self, name: &str, height: Height) -> Result<bool> {
+        match self.open_store().read_height_object(name) {
+            Err(HistoryStoreError::InvalidObject { .. }) => Ok(false),
+            result => Ok(result? == Some(height)),
+        }
+    }
+
+    /// Replaces the complete segment `name` if `read_local` has each record that fails its checksum.
+    fn replace_damaged_segment(
+        &self,
+        name: &str,
+        record_count: usize,
+        read_local: impl Fn(usize) -> Option<Vec<u8>>,
+    ) -> Result<()> {
+        let read_either = |index| {
+            let published = read_record(&self.directory, name, index, MAX_HEIGHT_RECORD_BYTES);
+            published.ok().flatten().or_else(|| read_local(index))
+        };
+        let staged = self.create_staged_file()?;
+        if write_records(&staged.file, record_count, read_either)?.len() == record_count {
+            staged.publish(&self.directory.join(name))?;
+        }
+        Ok(())
+    }
+
+    /// Omits the results of `unindexed_heights`, so that published results have their index objects.
     fn publish_segment(
         &self,
         chain: &impl PublishedChain,
         segment: Segment,
         last_height: Height,
-    ) -> Result<bool> {
+        unindexed_heights: &HeightSet,
+    ) -> Result<()> {
         let records = Vec::from_iter(segment.iter_records());
         let read_local = |index: usize| {
             let (height, kind) = records[index];
-            (height <= last_height).then(|| chain.read_record(height, kind))?
+            let is_omitted = kind == RecordKind::Results && unindexed_heights.contains(&height.0);
+            (height <= last_height && !is_omitted).then(|| chain.read_record(height, kind))?
         };
         let (mut name, mut indices) =
             (segment.format_name(&self.chain_id), BTreeSet::from_iter(0..records.len()));
@@ -233,14 +284,24 @@ impl Publisher {
             {
                 name = partial_name;
             } else {
-                return Ok(false);
+                return Ok(());
             }
         }
         // The publisher that linked the object may have been killed before this sync.
         self.directory.join(&name).get_parent().sync_directory()?;
         for &index in &indices {
             let (height, kind) = records[index];
-            let published = read_record(&self.directory, &name, index, MAX_HEIGHT_RECORD_BYTES)?;
+            let read_published =
+                || read_record(&self.directory, &name, index, MAX_HEIGHT_RECORD_BYTES);
+            let published = match read_published() {
+                Ok(None) | Err(HistoryStoreError::InvalidObject { .. })
+                    if indices.len() == records.len() =>
+                {
+                    self.replace_damaged_segment(&name, records.len(), read_local)?;
+                    read_published()?
+                }
+                result => result?,
+            };
             let is_correct = published.is_some_and(|published| {
                 read_local(index).is_none_or(|local| {
                     local == published || chain.are_records_equivalent(kind, &local, &published)
@@ -251,7 +312,7 @@ impl Publisher {
                 return Err(HistoryStoreError::reject_object(&name, cause));
             }
         }
-        Ok(indices.len() == records.len())
+        Ok(())
     }
 
     /// Links `staged`, which has the records at `indices`, unless the store has all of those. Returns
@@ -312,7 +373,7 @@ impl Publisher {
                 return Err(HistoryStoreError::reject_object(&name, cause));
             }
         }
-        self.update_manifest(Height(0))?;
+        self.update_manifest(chain, Height(0))?;
         Ok(Some(Publication::Snapshot(height)))
     }
 
@@ -334,8 +395,20 @@ impl Publisher {
     }
 
     /// The snapshots are listed again each time, which restores what a concurrent update has lost.
-    fn update_manifest(&self, last_height: Height) -> Result<()> {
-        let previous = self.open_store().read_manifest().unwrap_or_default();
+    fn update_manifest(&self, chain: &impl PublishedChain, last_height: Height) -> Result<()> {
+        let mut previous = self.open_store().read_manifest().unwrap_or_default();
+        // The manifest has no checksum, so a height above this node's needs an object.
+        let segment = Segment::from_height(previous.last_height);
+        let mut names = segment
+            .iter_partial_names(&self.chain_id)
+            .take(1)
+            .chain([segment.format_name(&self.chain_id)]);
+        if previous.last_height > *chain.get_heights().end()
+            && !names.any(|name| self.directory.join(name).exists())
+        {
+            previous.last_height =
+                self.next_height.and_then(Height::get_previous).unwrap_or_default();
+        }
         let snapshot_directory =
             self.directory.join(format_snapshot_name(&self.chain_id, last_height)).get_parent();
         let parse_height = |path: StoragePath| {
@@ -364,15 +437,31 @@ impl Publisher {
     }
 
     fn create_staged_file(&self) -> Result<StagedFile> {
-        create_directory(self.position_path.get_parent())?;
+        self.create_public_directory(self.position_path.get_parent())?;
         Ok(StagedFile::create(&self.position_path.with_added_extension("object"), FILE_MODE)?)
+    }
+
+    /// Creates a directory that a web server's user can read, whatever the umask. An existing
+    /// `self.directory` keeps its mode, with which the operator limits access.
+    fn create_public_directory(&self, mut directory: StoragePath) -> Result<()> {
+        let is_new_store = !self.directory.exists();
+        create_directory(&directory)?;
+        while directory.get_path().starts_with(self.position_path.get_parent().get_path()) {
+            // Another publisher's user may own the directory, and a file system may have no modes.
+            _ = directory.add_permissions(DIRECTORY_MODE);
+            directory = directory.get_parent();
+        }
+        if is_new_store {
+            _ = self.directory.add_permissions(DIRECTORY_MODE);
+        }
+        Ok(())
     }
 
     /// Returns `false` if another publisher has linked `name` meanwhile, and keeps that object.
     fn link_object(&self, staged: &StagedFile, name: &str) -> Result<bool> {
         let path = self.directory.join(name);
         staged.file.sync_data()?;
-        create_directory(path.get_parent())?;
+        self.create_public_directory(path.get_parent())?;
         let is_new = link_if_absent(staged, &path)?;
         path.get_parent().sync_directory()?;
         Ok(is_new)
