@@ -47,6 +47,10 @@ impl Schedule {
             let duration = schedule.sample_duration(delay_count);
             schedule.run_with_clients(duration)?;
         }
+        // They follow the other faults, so that each seed keeps those.
+        for _ in 0..schedule.random.random_range(0..3) {
+            schedule.run_transient_read_errors()?;
+        }
         schedule.require_recovery()
     }
 

@@ -10,7 +10,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use super::Schedule;
-use crate::inventory::DATA_DIRECTORY;
+use crate::inventory::{DATA_DIRECTORY, LOG_NAMES};
 use crate::{Fault, FileDamage, LinkQuality, NodeIndex, Violation};
 
 const HOUR_MS: i64 = 3_600_000;
@@ -67,6 +67,29 @@ impl Schedule {
                 Vec::new()
             }
         })
+    }
+
+    /// Fails the reads of one segment for a few seconds, while a client's reads start its repair.
+    pub(super) fn run_transient_read_errors(&mut self) -> Result<(), Violation> {
+        let (index, log_name) =
+            (self.sample_target(), LOG_NAMES.choose(&mut self.random).expect("not empty"));
+        let node = &self.simulation.nodes[index];
+        let paths = node.data_disk.list_files(Path::new(DATA_DIRECTORY).join(log_name));
+        // Nothing is destroyed, so this also hits the node that may have the only copy.
+        let Some(path) = paths.choose(&mut self.random).filter(|_| !node.is_forger()) else {
+            return Ok(());
+        };
+        let heights = (1..=node.height.0).map(Height);
+        self.simulation.apply_fault(Fault::DamageFile(index, path.clone(), FileDamage::FailReads));
+        if self.random.random_bool(0.3) {
+            self.simulation.apply_fault(Fault::Kill(index));
+            self.simulation.apply_fault(Fault::Start(index));
+        }
+        self.simulation.check_reads(index, heights)?;
+        let duration = Duration::from_millis(self.random.random_range(100..5000));
+        self.run_with_clients(duration)?;
+        self.simulation.apply_fault(Fault::RestoreReads(index));
+        Ok(())
     }
 
     /// Most faults hit one node, so that they coincide with its recovery from the previous ones.
