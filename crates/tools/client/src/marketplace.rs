@@ -248,12 +248,10 @@ impl Client {
         options: ListOptions,
     ) -> Result<ListPage<T>, ClientError> {
         let read_page = |node| async move {
-            let read_options = self.get_read_options();
-            let page = NodeClient::get_list_page(node, list, options, read_options).await?;
-            // A cursor holds no height, and a node below this page's could end the list early.
-            if page.next_cursor.is_some() && page.height > self.get_highest_height() {
-                let min_height = page.height;
-                self.fetch_state_with(node, ReadOptions { min_height, ..read_options }).await?;
+            let page =
+                NodeClient::get_list_page(node, list, options, self.get_read_options()).await?;
+            if page.next_cursor.is_some() {
+                self.verify_page_height(node, page.height).await?;
             }
             Ok(page)
         };

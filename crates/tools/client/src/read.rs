@@ -202,7 +202,10 @@ impl Client {
         limit: usize,
     ) -> Result<ViewPage<V>, ClientError> {
         (self.endpoints)
-            .read_with_failover(|node| node.get_view_page(cursor, limit, self.get_read_options()))
+            .read_with_failover(|node| async move {
+                let page = node.get_view_page(cursor, limit, self.get_read_options()).await?;
+                self.accept_view_page(node, page).await
+            })
             .await
     }
 
@@ -214,8 +217,9 @@ impl Client {
         limit: usize,
     ) -> Result<ViewPage<GroupView>, ClientError> {
         (self.endpoints)
-            .read_with_failover(|node| {
-                node.get_groups(stage, cursor, limit, self.get_read_options())
+            .read_with_failover(|node| async move {
+                let page = node.get_groups(stage, cursor, limit, self.get_read_options()).await?;
+                self.accept_view_page(node, page).await
             })
             .await
     }
@@ -299,11 +303,36 @@ impl Client {
         Ok(())
     }
 
+    /// Makes all later reads include the `height` of a page that `node` has served. A node below it
+    /// could end the list early.
+    pub(crate) async fn verify_page_height(
+        &self,
+        node: &NodeClient,
+        height: Height,
+    ) -> Result<(), NodeError> {
+        if height > self.get_highest_height() {
+            let options = ReadOptions { min_height: height, ..self.get_read_options() };
+            self.fetch_state_with(node, options).await?;
+        }
+        Ok(())
+    }
+
+    async fn accept_view_page<V>(
+        &self,
+        node: &NodeClient,
+        page: ViewPage<V>,
+    ) -> Result<ViewPage<V>, NodeError> {
+        if page.next_cursor.is_some() {
+            self.verify_page_height(node, page.height).await?;
+        }
+        Ok(page)
+    }
+
     async fn fetch_state(&self, node: &NodeClient) -> Result<VerifiedState, NodeError> {
         self.fetch_state_with(node, self.get_read_options()).await
     }
 
-    pub(crate) async fn fetch_state_with(
+    async fn fetch_state_with(
         &self,
         node: &NodeClient,
         options: ReadOptions,
