@@ -10,6 +10,8 @@ A command that pays or creates something now stores its transaction until some c
 | Refuses once, and deletes the file | Rejected. A loop that retries would pay twice on its third run. |
 | Refuses until `resend` or `receipt` has shown the outcome, or the first has failed or expired | Chosen |
 
+SIGTERM, which a supervisor sends at its own timeout, printed no signed bytes. It now has the effect of Ctrl-C.
+
 A running command locks its file, so equal payments in parallel still work. The file is beside the verified height and not beside the wallet, because `resend` needs no wallet and must find it.
 
 The tests are in `repetitions.rs` of the command line. Each such command costs two syncs. A script that learns the outcome in another way and then pays the same amount again is refused until it runs `receipt`. If every node has pruned the first transaction's blocks, only another memo gets past the check.

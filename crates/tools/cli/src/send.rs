@@ -12,6 +12,7 @@ use dervanta_types::{
     TransactionBody, TransactionId,
 };
 use serde_json::{Value, json};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::Failure;
 use crate::options::GlobalOptions;
@@ -66,7 +67,7 @@ impl WaitOptions {
             return report_chain_outcome(options, client, signed, outcome, cause);
         }
         let results = tokio::select! {
-            Ok(()) = tokio::signal::ctrl_c() => Err(anyhow!("the command was interrupted")),
+            Ok(()) = wait_for_interrupt() => Err(anyhow!("the command was interrupted")),
             results = wait_for_results(client, &plays, self.timeout) => results,
         };
         let (key, (mut fields, _)) = describe_outcome(client, signed, outcome);
@@ -96,7 +97,7 @@ impl WaitOptions {
         // An interrupt leaves the outcome unknown too, so it must also print the signed bytes.
         let (outcome, last_refusal) = tokio::select! {
             biased;
-            Ok(()) = tokio::signal::ctrl_c() => (SendOutcome::Unknown, None),
+            Ok(()) = wait_for_interrupt() => (SendOutcome::Unknown, None),
             result = client.send_with_chain_id(transaction, signed_chain_id, send_options) => result,
         };
         let cause = last_refusal.map(|error| Cause {
@@ -104,6 +105,15 @@ impl WaitOptions {
             fields: json!(error),
         });
         (outcome, cause)
+    }
+}
+
+/// Waits for Ctrl-C, or for the SIGTERM with which a supervisor ends a command.
+async fn wait_for_interrupt() -> std::io::Result<()> {
+    let mut termination = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = tokio::signal::ctrl_c() => result,
+        _ = termination.recv() => Ok(()),
     }
 }
 

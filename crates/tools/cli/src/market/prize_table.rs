@@ -105,10 +105,12 @@ impl PrizeTableCommand {
             }
             Self::Show { table } => {
                 let client = options.connect_client().await?;
-                let Verified { height, value } = client.get_playable_table(table).await?;
+                let record = client.get_prize_table(table).await?;
+                let playable = client.settle_pending_plays(table, record.clone()).await?.value;
+                let Verified { height, value } = record;
                 let value = merge_objects(
                     json!(value),
-                    json!({ "probabilities": compute_table_odds(&value) }),
+                    json!({ "probabilities": compute_table_odds(&playable) }),
                 );
                 options
                     .print_market_record(&client, ("table", table.0), &Verified { height, value })

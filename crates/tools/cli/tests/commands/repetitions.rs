@@ -1,6 +1,6 @@
 //! Commands that a user repeats after they have ended without an outcome.
 
-use std::process::Stdio;
+use std::process::{Child, Stdio};
 
 use dervanta_mock_node::{self as mock, Fault};
 use dervanta_types::{Height, Transaction};
@@ -15,6 +15,14 @@ const PAYMENT: &str = "transfer 2 10";
 fn lose_payment(fixture: &Fixture, flags: &str) -> Value {
     let endpoint = fixture.start_node(Fault::DropPending);
     fixture.run_json(&format!("{PAYMENT} {flags} --timeout 100ms --endpoint {endpoint}"), 4)
+}
+
+/// Waits until the chain has `count` pending transactions, while `child` runs.
+fn wait_for_pending_count(fixture: &Fixture, child: &mut Child, count: usize) {
+    while fixture.chain.lock().pending.len() < count {
+        assert_eq!(child.try_wait().unwrap(), None);
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
 }
 
 #[test]
@@ -60,10 +68,7 @@ fn equal_commands_are_distinct_payments_unless_the_earlier_one_was_killed() {
     for count in 1..=2 {
         let mut command = fixture.create_command(PAYMENT);
         children.push(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-        while fixture.chain.lock().pending.len() < count {
-            assert_eq!(children.last_mut().unwrap().try_wait().unwrap(), None);
-            std::thread::sleep(std::time::Duration::from_millis(10));
-        }
+        wait_for_pending_count(&fixture, children.last_mut().unwrap(), count);
     }
     for mut child in children {
         child.kill().unwrap();
@@ -71,4 +76,18 @@ fn equal_commands_are_distinct_payments_unless_the_earlier_one_was_killed() {
     }
     assert_eq!(fixture.run_json(PAYMENT, 4)["cause"]["code"], "repeated_command");
     assert_eq!(fixture.chain.lock().pending.len(), 2);
+}
+
+#[test]
+fn terminated_command_prints_its_signed_bytes() {
+    use nix::sys::signal::{Signal, kill};
+
+    let fixture = Fixture::with_chain(mock::create_chain(60_000));
+    let mut command = fixture.create_command(&format!("{PAYMENT} --json"));
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    wait_for_pending_count(&fixture, &mut child, 1);
+    kill(nix::unistd::Pid::from_raw(child.id() as i32), Signal::SIGTERM).unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(4));
+    assert!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["transaction"].is_string());
 }

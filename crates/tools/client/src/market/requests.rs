@@ -62,13 +62,21 @@ pub fn create_play_request(
 impl Client {
     /// Returns `table` with the stock that its next purchase finds. Show that before a play.
     ///
-    /// The stock in the record of a series still includes the prizes of the last block's plays. The
-    /// next beacon decides those, so they stay pending only while nobody serves that beacon.
+    /// The stock in the record of a series still includes the prizes of the last block's plays.
     pub async fn get_playable_table(
         &self,
         table: TableId,
     ) -> Result<Verified<PrizeTable>, ClientError> {
-        let Verified { height, value: mut record } = self.get_prize_table(table).await?;
+        self.settle_pending_plays(table, self.get_prize_table(table).await?).await
+    }
+
+    /// Performs [`Self::get_playable_table`] for a result of [`Self::get_prize_table`]. The next beacon
+    /// decides the plays, so they stay pending only while nobody serves that beacon.
+    pub async fn settle_pending_plays(
+        &self,
+        table: TableId,
+        Verified { height, value: mut record }: Verified<PrizeTable>,
+    ) -> Result<Verified<PrizeTable>, ClientError> {
         if record.terms.kind != TableKind::Series || record.pending_count == 0 {
             return Ok(Verified { height, value: record });
         }

@@ -9,6 +9,7 @@ mod later_names;
 mod load_balancer;
 mod marketplace;
 mod ordering;
+mod other_questions;
 mod outbox;
 mod payouts;
 mod plays;

@@ -359,3 +359,19 @@ async fn sends_nothing_whose_stated_maximum_does_not_cover_a_new_holding() {
     assert_eq!(send_signed_payouts(&chain, &signer, &payouts).await, expected);
     assert_eq!(chain.lock().get_height(), height);
 }
+
+#[tokio::test]
+async fn list_and_its_precheck_run_in_a_spawned_task() {
+    let chain = start_arranged_chain(|_| ());
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let task = tokio::spawn(async move {
+        let (signer, payouts) = (create_signer(1), build_payouts([1, 2]));
+        client.send_in_order(&signer, POSITION, &payouts, |_, _| ()).await?;
+        client
+            .get_unverified_list(&List::for_prize_tables(Default::default()), Default::default())
+            .await?;
+        client.execute_builder(&signer, payouts[0].clone()).await
+    });
+    task.await.unwrap().unwrap();
+    assert_eq!(get_paid_amount(&chain), 4);
+}
