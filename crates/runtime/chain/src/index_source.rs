@@ -83,23 +83,8 @@ impl ChainSource for Chain {
 }
 
 impl StoredChain {
-    /// Pruning waits for the marketplace index only while that lags by at most this many heights.
-    pub const MAX_INDEX_LAG_HEIGHTS: u64 = 8192;
-
-    /// Returns the height of the stored state from which the index would resume after a crash, unless
-    /// the node has no index or that lags too far behind `tip_height`.
-    pub(super) fn find_index_base(&self, tip_height: Height) -> Option<u64> {
-        let indexed_height = self.holds.lock().indexed_height?.0;
-        select_index_base(
-            &self.list_stored_heights(),
-            indexed_height,
-            self.start_height,
-            tip_height,
-        )
-    }
-
     /// Returns the ascending heights of the stored states whose later blocks are retained.
-    fn list_stored_heights(&self) -> Vec<Height> {
+    pub(super) fn list_stored_heights(&self) -> Vec<Height> {
         let heights = iter::once(Height(0)).chain(self.list_snapshot_heights());
         heights
             .filter(|&height| height >= self.get_unavailable_height())
@@ -143,21 +128,6 @@ impl StoredChain {
             _ => load_snapshot(&self.genesis, &self.store.snapshots, height)?,
         })
     }
-}
-
-fn select_index_base(
-    stored_heights: &[Height],
-    indexed_height: u64,
-    start_height: Height,
-    tip_height: Height,
-) -> Option<u64> {
-    // An index that is disabled or not open yet reports height 0. It may need the oldest state.
-    let base = stored_heights.iter().rfind(|height| height.0 <= indexed_height);
-    let base_height = base.or(stored_heights.first())?.0;
-    // An index that was disabled before this start needs time to catch up.
-    let progress_height = indexed_height.max(start_height.0);
-    let lag = tip_height.0.checked_sub(progress_height.max(base_height))?;
-    (lag <= StoredChain::MAX_INDEX_LAG_HEIGHTS).then_some(base_height)
 }
 
 struct StateReplay {
@@ -220,21 +190,5 @@ impl StateReplay {
             state.replicated.clone_from(&tip.replicated);
         }
         Ok(ExecutionRecord { block, state: Arc::new(state), results, trace })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn lag_of_a_disabled_or_enabled_index_counts_from_the_start() {
-        let select_base = |indexed_height, tip_height| {
-            let stored_heights = [480, 9000].map(Height);
-            select_index_base(&stored_heights, indexed_height, Height(4700), Height(tip_height))
-        };
-        assert_eq!([12_892, 12_893].map(|tip| select_base(0, tip)), [Some(480), None]);
-        assert_eq!([12_892, 12_893].map(|tip| select_base(500, tip)), [Some(480), None]);
-        assert_eq!([13_192, 13_193].map(|tip| select_base(5000, tip)), [Some(480), None]);
     }
 }

@@ -170,6 +170,7 @@ impl Chain {
         update_pending(&mut pending);
         pending.remove_outdated(&state);
         drop(pending);
+        self.stored.update_index_lag();
         previous_state
     }
 }

@@ -1,6 +1,8 @@
 //! Starts the marketplace index.
 
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use dervanta_api::IndexBackend;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
@@ -10,10 +12,12 @@ use dervanta_types::Height;
 use tokio::runtime::Runtime;
 
 use crate::NodeOptions;
+use crate::history_threads::read_free_bytes;
 
 /// A disabled index of fewer heights, as from a devnet's first start, does not defer pruning.
 const MIN_PROTECTED_HEIGHT: Height = Height(33);
 pub(crate) const DIRECTORY_NAME: &str = "index";
+const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns whether a node that starts at `height` has an index history to protect, even if `options`
 /// omit the index.
@@ -46,7 +50,18 @@ pub(crate) fn start_index(
             indexer.wake_threads();
         }
     });
+    runtime.spawn(report_free_space(chain.clone(), options.data_directory.clone()));
     Ok(Some(index))
+}
+
+/// Keeps the blocks that wait for the index after a catch-up from filling `data_directory`.
+async fn report_free_space(chain: Arc<Chain>, data_directory: PathBuf) {
+    loop {
+        let (chain, directory) = (chain.clone(), data_directory.clone());
+        let report = move || chain.stored.set_free_bytes(read_free_bytes(&directory));
+        _ = tokio::task::spawn_blocking(report).await;
+        tokio::time::sleep(FREE_SPACE_INTERVAL).await;
+    }
 }
 
 /// Keeps what a disabled index needs to continue without a gap, for as long as a lagging one would.

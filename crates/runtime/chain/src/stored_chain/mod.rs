@@ -4,6 +4,7 @@ mod backfill;
 mod gaps;
 mod history_proofs;
 mod history_repair;
+mod index_lag;
 mod leases;
 mod pruning;
 mod published;

@@ -3,11 +3,13 @@
 use dervanta_storage::{HeightLog, SnapshotStore, StoragePath};
 use dervanta_types::{ChainId, Height};
 
+use super::index_lag::{IndexLag, MAX_INDEX_LAG_HEIGHTS};
 use super::retention::{RetentionInputs, compute_retention_plan};
 use crate::store::Store;
 use crate::{ChainError, ChainOptions, StoredChain};
 
-/// Pruning removes unpublished records only to keep this much of the disk free.
+/// Pruning removes unpublished records, and those of a catch-up that the index lacks, only
+/// to keep this much of the disk free.
 const MIN_FREE_BYTES: u64 = 4 << 30;
 /// What a start needs besides its snapshots, to rewrite the last segments and to store new blocks.
 const START_FREE_BYTES: u64 = 512 << 20;
@@ -23,6 +25,7 @@ pub(crate) struct RetentionHolds {
     pub indexed_height: Option<Height>,
     /// The index serves the states from this height, whose proofs need their history records.
     pub min_provable_height: Option<Height>,
+    index_lag: Option<IndexLag>,
 }
 
 /// Applies the retention of `options` without writing, if the `free_bytes` of a pruning node's disk
@@ -72,6 +75,9 @@ pub fn prune_full_disk(
 }
 
 impl StoredChain {
+    /// Pruning waits for the index until that has fallen behind a synced node by this many heights.
+    pub const MAX_INDEX_LAG_HEIGHTS: u64 = MAX_INDEX_LAG_HEIGHTS;
+
     /// Asks the next pruning to keep the blocks from `height`, which a peer is fetching.
     pub fn defer_pruning(&self, height: Height) {
         let leased_height = &mut self.holds.lock().leased_height;
@@ -100,9 +106,35 @@ impl StoredChain {
             .map_or(0, |height| end_height.0.saturating_sub(height.0))
     }
 
-    /// Records the free space of the data directory, which limits the unpublished records.
+    /// Records the free space of the data directory, which limits the unpublished and unindexed records.
     pub fn set_free_bytes(&self, free_bytes: u64) {
         self.holds.lock().deficit_bytes = MIN_FREE_BYTES.saturating_sub(free_bytes);
+    }
+
+    fn get_index_lag<'a>(&self, holds: &'a mut RetentionHolds) -> &'a mut IndexLag {
+        holds.index_lag.get_or_insert(IndexLag::new(self.start_height))
+    }
+
+    /// Records that the tip has advanced.
+    pub(crate) fn update_index_lag(&self) {
+        if !self.head.is_synced() {
+            self.get_index_lag(&mut self.holds.lock()).add_catch_up_block();
+        }
+    }
+
+    /// Returns the height of the stored state from which the index would resume after a crash, unless
+    /// the node has no index or that lags too far behind.
+    fn find_index_base(&self) -> Option<Height> {
+        let indexed_height = self.holds.lock().indexed_height?;
+        let (stored_heights, tip_height) = (self.list_stored_heights(), self.head.get_height());
+        let mut holds = self.holds.lock();
+        let has_free_space = holds.deficit_bytes == 0;
+        self.get_index_lag(&mut holds).select_base(
+            &stored_heights,
+            indexed_height,
+            tip_height,
+            has_free_space,
+        )
     }
 
     /// Removes what the node no longer needs, after it has written the snapshot of `snapshot_height`.
@@ -114,7 +146,7 @@ impl StoredChain {
         let mut inputs = RetentionInputs {
             snapshot_heights: self.list_snapshot_heights(),
             certified_height: certified_state.map(|state| state.get_height()),
-            index_base: self.find_index_base(snapshot_height).map(Height),
+            index_base: self.find_index_base(),
             replay_bases: self.list_replay_bases(),
             leased_height,
             unpublished_height: holds.unpublished_height,
