@@ -127,11 +127,18 @@ pub fn open_chain_with(
         false => DroppedDraws::default(),
     };
     let mut certificates = CertificateRecovery::open(&directory, genesis.chain_id)?;
+    let plays = head::RecentPlays::load(&directory);
     let state = Arc::new(runtime.run_ledger_task(|| {
-        recovery::recover_state(&genesis, &options.rules, &store, &mut certificates)
+        recovery::recover_state(&genesis, &options.rules, &store, &mut certificates, &plays)
     })?);
-    let head =
-        Arc::new(ChainHead::open(genesis.clone(), &options, &directory, state, certificates)?);
+    let head = Arc::new(ChainHead::open(
+        genesis.clone(),
+        &options,
+        &directory,
+        state,
+        certificates,
+        plays,
+    )?);
     let mempool = Arc::new(Mempool::new(head.clone(), options.verification_pool.clone(), submit));
     let stored = Arc::new(StoredChain::new(genesis, options, head.clone(), store));
     let chain = Arc::new(Chain {

@@ -15,7 +15,7 @@ use dervanta_storage::{HeightLog, SnapshotStore, StorageError};
 use dervanta_types::encoding::decode_versioned;
 use dervanta_types::{FinalBlock, Height};
 
-use super::head::CertificateRecovery;
+use super::head::{CertificateRecovery, RecentPlays};
 use super::recent::RECENT_BLOCK_COUNT;
 use super::store::{BlockArchive, Store, write_marker};
 use super::{AppliedBlock, ChainError, ChainState};
@@ -29,6 +29,7 @@ pub(super) fn recover_state(
     rules: &Rules,
     store: &Store,
     certificates: &mut CertificateRecovery,
+    plays: &RecentPlays,
 ) -> Result<ChainState, ChainError> {
     find_recent_lost_records(store);
     let (mut state, skipped_snapshots) =
@@ -42,7 +43,7 @@ pub(super) fn recover_state(
     let base_height = state.tip.height;
     record_interrupted_installation(store, base_height)?;
     index_recent_results(store, &mut state);
-    replay_blocks(rules, store, &mut state, Some(certificates), |block, is_stored| {
+    replay_blocks(rules, store, &mut state, Some(certificates), plays, |block, is_stored| {
         if !is_stored {
             return store.append_results(block);
         }
@@ -101,7 +102,7 @@ pub(super) fn read_final_state(
     store: &Store,
 ) -> Result<ChainState, ChainError> {
     let mut state = ChainState::from(load_base_state(genesis, store)?.0);
-    replay_blocks(rules, store, &mut state, None, |_, _| Ok(()))?;
+    replay_blocks(rules, store, &mut state, None, &RecentPlays::default(), |_, _| Ok(()))?;
     let last_heights =
         [&store.logs.blocks, &store.logs.results].map(|log| Some(*log.get_range()?.end()));
     let heights = last_heights.into_iter().flatten().chain(store.snapshots.list_heights());
@@ -212,6 +213,7 @@ fn replay_blocks(
     store: &Store,
     state: &mut ChainState,
     mut certificates: Option<&mut CertificateRecovery>,
+    plays: &RecentPlays,
     handle_results: impl Fn(&AppliedBlock, bool) -> Result<(), ChainError>,
 ) -> Result<(), ChainError> {
     let last_height = Height(store.logs.blocks.get_range().map_or(0, |range| *range.end()));
@@ -235,7 +237,9 @@ fn replay_blocks(
         // The next header confirms the execution before its results can replace the stored ones.
         let is_stored = store.has_results(&applied_block);
         next_block = read_stored_block(store, height.get_next())?;
+        let has_recent_plays = RecentPlays::needs_state(state, last_height);
         if !is_stored
+            || has_recent_plays
             || !is_root_unused(height)
             || unhashed_count >= MAX_UNHASHED_TRANSACTION_COUNT
             || next_block.as_ref().is_none_or(|next| state.needs_roots(&next.block.header))
@@ -244,6 +248,9 @@ fn replay_blocks(
             unhashed_count = 0;
         }
         next_block.iter().try_for_each(|block| check_next_block(state, block))?;
+        if has_recent_plays {
+            plays.insert_state(state);
+        }
         handle_results(&applied_block, is_stored)?;
     }
     Ok(())

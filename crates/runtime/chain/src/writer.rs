@@ -230,6 +230,7 @@ fn write_snapshot(chain: &Chain, state: Arc<ChainState>) -> Result<(), ChainErro
     store.sync_results()?;
     // Nor does it read the certificates in the headers up to that height.
     chain.head.store_certified_states()?;
+    chain.head.recent_plays.write_file(&store.directory)?;
     snapshot.finish()?;
     chain.stored.snapshot_count.fetch_add(1, Ordering::Relaxed);
     chain.stored.prune_store(height)

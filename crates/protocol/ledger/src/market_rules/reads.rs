@@ -11,7 +11,23 @@ use crate::shared_table::SharedTable;
 #[derive(Clone)]
 pub struct SettledPlays(SharedTable<SettledPlay>);
 
+impl FromIterator<SettledPlay> for SettledPlays {
+    fn from_iter<I: IntoIterator<Item = SettledPlay>>(plays: I) -> Self {
+        let mut table = SharedTable::default();
+        for play in plays {
+            table.push_record(play).expect("the plays of one block have indices");
+        }
+        table.commit_changes();
+        Self(table)
+    }
+}
+
 impl SettledPlays {
+    /// Returns the plays by their index.
+    pub fn iter_plays(&self) -> impl Iterator<Item = Arc<SettledPlay>> {
+        self.0.iter_records().map(|(_, play)| play)
+    }
+
     /// Performs [`Ledger::prove_settled_play`].
     pub fn prove_play(&self, play_index: u32) -> Option<RecordProof<SettledPlay>> {
         self.0.prove_record(play_index)
@@ -19,6 +35,11 @@ impl SettledPlays {
 }
 
 impl Ledger {
+    /// Returns whether the last block settled a play, even while the roots are deferred.
+    pub fn has_settled_plays(&self) -> bool {
+        self.market.settled_plays.get_record_count() > 0
+    }
+
     /// Returns the plays that the last block settled.
     pub fn get_settled_plays(&self) -> SettledPlays {
         SettledPlays(self.market.settled_plays.clone())

@@ -30,7 +30,7 @@ use self::beacon_file::BeaconFile;
 pub use self::beacon_file::load_next_beacon;
 use self::certificate_file::CertificateFile;
 pub(crate) use self::certification::CertificateRecovery;
-use self::recent_plays::RecentPlays;
+pub(crate) use self::recent_plays::RecentPlays;
 use self::tip_tracker::TipTracker;
 pub(crate) use self::visible_state::VisibleState;
 use crate::clock::NodeClock;
@@ -61,6 +61,7 @@ impl ChainHead {
         directory: &StoragePath,
         state: Arc<ChainState>,
         certificates: CertificateRecovery,
+        recent_plays: RecentPlays,
     ) -> Result<Self, ChainError> {
         let clock = options.clock.clone();
         let mut tracker = TipTracker::new(&genesis, &state, clock.clone());
@@ -68,7 +69,6 @@ impl ChainHead {
         if let Ok(Some(beacon)) = load_next_beacon(directory, &state) {
             tracker.insert_beacon(state.tip.height.get_next(), beacon);
         }
-        let recent_plays = RecentPlays::default();
         recent_plays.insert_state(&state);
         Ok(Self {
             genesis,

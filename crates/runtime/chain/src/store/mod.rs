@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 pub use self::archive::BlockArchive;
 pub(crate) use self::archive::BlockLogs;
 use self::archive::read_log_record;
+pub(crate) use self::checksummed_file::{read_payload, write_payload};
 use self::draw_index::DrawIndex;
 pub(crate) use self::leaves::LEAF_DIRECTORY_NAME;
 use self::leaves::LeafStore;

@@ -18,6 +18,7 @@ mod late_upgrade;
 mod leases;
 mod limits;
 mod marketplace;
+mod plays;
 mod published;
 mod reads;
 mod receipts;
