@@ -103,13 +103,19 @@ impl Context {
         self.wait_for_progress(deadline, is_ready).await.map(drop)
     }
 
-    /// Returns as soon as any query has a proof, or after `wait_ms`.
-    pub async fn poll_receipts(&self, request: ReceiptsRequest) -> HttpResult<ReceiptsResponse> {
+    /// Returns as soon as any query has a proof, or after `wait_ms`. If the caller `can_fail_over`, it
+    /// fails at once where another node may know more.
+    pub async fn poll_receipts(
+        &self,
+        request: ReceiptsRequest,
+        can_fail_over: bool,
+    ) -> HttpResult<ReceiptsResponse> {
         let deadline = Instant::now() + Duration::from_millis(request.wait_ms.min(MAX_WAIT_MS));
         // The first query is free, so that large requests cannot exclude a player's own.
         let charged_count = request.queries.len().saturating_sub(1);
         let _permit = self.reserve_quota(Resource::ReceiptQueries, charged_count)?;
         let queries: Arc<[ReceiptQuery]> = request.queries.into();
+        let sync_result = if can_fail_over { self.check_synced() } else { Ok(()) };
         loop {
             let read_progress = self.get_progress();
             let queries = queries.clone();
@@ -117,6 +123,16 @@ impl Context {
                 backend.transactions.read_receipts(&queries, access)
             });
             let response = response.await?;
+            let lacks_block = (response.results.iter()).any(|result| {
+                matches!(result.cause, Some(UnknownCause::Pruned | UnknownCause::Unavailable))
+            });
+            if can_fail_over && lacks_block {
+                let message = "this node lacks a block that the search needs; use another node";
+                return Err(self.create_error(ErrorCode::Unavailable, message));
+            }
+            if sync_result.is_err() && response.state.is_none() {
+                return sync_result.map(|()| response);
+            }
             if response.state.is_some() || Instant::now() >= deadline {
                 return Ok(response);
             }

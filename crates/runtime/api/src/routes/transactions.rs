@@ -1,6 +1,7 @@
 //! The submission of transactions, and their receipts.
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::{Extension, Json};
 use dervanta_types::api::*;
 use dervanta_types::{Height, TransactionId};
@@ -10,7 +11,7 @@ use utoipa::openapi::{ObjectBuilder, Ref, RefOr, Schema};
 use utoipa::{IntoParams, PartialSchema, ToSchema};
 use utoipa_axum::routes;
 
-use super::openapi::errors::{BodyErrors, QueryErrors, SubmitErrors};
+use super::openapi::errors::{BodyErrors, ReceiptErrors, SubmitErrors};
 use super::{ApiRouter, ContextState, JsonResult, check_count};
 use crate::error::{HttpError, HttpResult};
 use crate::extract::{JsonBody, PathValue, QueryValue};
@@ -91,22 +92,37 @@ async fn submit_transactions(
     }
 }
 
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header)]
+struct FailoverHeader {
+    /// A proxy that can ask another node sets this to any value. A node that is not synced, or lacks a
+    /// block, then answers 503 instead of `unknown`.
+    #[param(rename = "Dervanta-Failover", nullable = false)]
+    _failover: Option<String>,
+}
+
+fn can_fail_over(headers: &HeaderMap) -> bool {
+    headers.contains_key("dervanta-failover")
+}
+
 /// Returns the status of transactions, with a proof of each final outcome.
 #[utoipa::path(
     post,
     path = "/v1/receipts",
     tag = "transactions",
+    params(FailoverHeader),
     request_body = ReceiptsRequest,
     responses((status = 200, body = ReceiptsResponse), BodyErrors)
 )]
 async fn get_receipts(
     State(context): ContextState,
+    headers: HeaderMap,
     JsonBody(request, permit): JsonBody<ReceiptsRequest>,
 ) -> JsonResult<ReceiptsResponse> {
     // The wait is charged by its queries instead, so that it never excludes a submission.
     drop(permit);
     check_count(&context, "query count", request.queries.len(), MAX_REQUEST_ENTRY_COUNT)?;
-    context.poll_receipts(request).await.map(Json)
+    context.poll_receipts(request, can_fail_over(&headers)).await.map(Json)
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -127,11 +143,12 @@ struct ReceiptOptions {
     get,
     path = "/v1/receipts/{id}",
     tag = "transactions",
-    params(("id" = TransactionId, Path), ReceiptOptions),
-    responses((status = 200, body = ReceiptsResponse), QueryErrors)
+    params(("id" = TransactionId, Path), ReceiptOptions, FailoverHeader),
+    responses((status = 200, body = ReceiptsResponse), ReceiptErrors)
 )]
 async fn get_receipt(
     State(context): ContextState,
+    headers: HeaderMap,
     PathValue(id): PathValue<TransactionId>,
     QueryValue(ReceiptOptions { expiry, wait_ms, root_height }): QueryValue<ReceiptOptions>,
 ) -> JsonResult<ReceiptsResponse> {
@@ -143,5 +160,5 @@ async fn get_receipt(
         return response.await.map(Json);
     }
     let request = ReceiptsRequest { queries: vec![query], wait_ms };
-    context.poll_receipts(request).await.map(Json)
+    context.poll_receipts(request, can_fail_over(&headers)).await.map(Json)
 }

@@ -99,6 +99,9 @@ impl Scenario {
         let statuses = [0, 1, 2].map(|index| &response["results"][index]["status"]);
         assert_eq!(statuses, ["applied", "expired", "unknown"]);
 
+        let path = format!("/v1/receipts/{unknown_id}?root_height=999999");
+        self.get_json(ARCHIVE_NODE, &path, 404).await;
+
         // The first TCP window holds 10 packets.
         let url = format!("{}/v1/receipts", self.get_endpoint(ARCHIVE_NODE));
         let body = json!({ "queries": vec![&queries[0]; 30] });

@@ -39,6 +39,7 @@ define_errors! {
     GenesisErrors: CapacityErrors = [InvalidRequest];
     QueryErrors: CapacityErrors = [InvalidRequest, Unavailable, NotSynced];
     EventErrors: QueryErrors = [Pruned, NotIndexed];
+    ReceiptErrors: QueryErrors = [NotFinal];
     HeightErrors: QueryErrors = [NotFound, NotFinal, Pruned];
     KeyPathErrors: HeightErrors = [HeightNotReached];
     StateErrors: QueryErrors = [HeightNotReached];

@@ -40,10 +40,11 @@ const OLD_PATHS: [&str; 10] = [
     "draws/0/ticket-proof",
     "events?after=1",
 ];
-/// Its answer to this is a success without the receipt.
-const OLD_RECEIPT_PATH: &str = "receipts/07?expiry=1";
-const RECENT_PATHS: [&str; 6] =
-    ["status", "accounts/0", "draws/9", "blocks/9", "events", "receipts"];
+/// Its answer to these is a success without the receipt, or 503 with the header `Dervanta-Failover`.
+const OLD_RECEIPT_PATHS: [&str; 3] =
+    ["receipts/07?expiry=1", "receipts/07?expiry=1&wait_ms=1", "receipts?old"];
+const RECENT_PATHS: [&str; 7] =
+    ["status", "accounts/0", "draws/9", "blocks/9", "events", "receipts", "receipts/09"];
 
 #[derive(Clone, Copy)]
 enum Behavior {
@@ -70,7 +71,9 @@ async fn serve_connection(mut stream: TcpStream, behavior: Behavior) {
         Behavior::Rebuilding if INDEX_PATHS.contains(&path) => 503,
         Behavior::Pruning if INDEX_PATHS.contains(&path) => 501,
         Behavior::Pruning if OLD_PATHS.contains(&path) => 410,
-        Behavior::Pruning if path == OLD_RECEIPT_PATH => 204,
+        Behavior::Pruning if OLD_RECEIPT_PATHS.contains(&path) => {
+            if request.to_lowercase().contains("dervanta-failover") { 503 } else { 204 }
+        }
         _ => 200,
     };
     let response =
@@ -107,14 +110,17 @@ impl Deployment {
     }
 
     async fn send_request(&self, path: &str) -> reqwest::Result<Response> {
-        let method =
-            if ["balances", "receipts"].contains(&path) { Method::POST } else { Method::GET };
+        let method = if ["balances", "receipts", "receipts?old"].contains(&path) {
+            Method::POST
+        } else {
+            Method::GET
+        };
         let request = self.client.request(method, format!("{}/v1/{path}", self.proxy.url));
         request.timeout(CLIENT_REQUEST_TIMEOUT).send().await
     }
 
     async fn read_all_paths(&self) -> reqwest::Result<()> {
-        for path in [&INDEX_PATHS[..], &OLD_PATHS, &[OLD_RECEIPT_PATH]].concat().repeat(8) {
+        for path in [&INDEX_PATHS[..], &OLD_PATHS, &OLD_RECEIPT_PATHS].concat().repeat(8) {
             assert_eq!(self.send_request(path).await?.error_for_status()?.status(), 200, "{path}");
         }
         Ok(())
@@ -151,6 +157,9 @@ async fn check_routing(kind: ProxyKind) {
         reqwest::Result::Ok(())
     };
     wait_for_value(read_recent_paths, |()| true).await;
+    for path in OLD_RECEIPT_PATHS {
+        assert_eq!(deployment.send_request(path).await.unwrap().status(), 204, "{path}");
+    }
     for path in [&INDEX_PATHS[..], &OLD_PATHS].concat() {
         let response = deployment.send_request(path).await.unwrap();
         check_retry_after(&response, 503);

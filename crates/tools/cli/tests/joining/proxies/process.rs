@@ -69,8 +69,12 @@ impl Proxy {
                 ("nginx", vec!["-e", "stderr", "-p", path, "-c", "main"])
             }
             ProxyKind::Haproxy => {
-                let replacements =
-                    [(":::443 v4v6", &*address), ("user haproxy", ""), ("group haproxy", "")];
+                let replacements = [
+                    (":::443 v4v6", &*address),
+                    ("abns@", &*format!("unix@{path}/")),
+                    ("user haproxy", ""),
+                    ("group haproxy", ""),
+                ];
                 write_file("main", &adapt_file(HAPROXY_CONFIGURATION, &replacements));
                 ("haproxy", vec!["-db", "-f", "main"])
             }
