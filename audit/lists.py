@@ -1,5 +1,7 @@
 """Derives the lists of a node's index from the reference chain."""
 
+from collections import Counter
+
 from audit.chain import Block, Chain
 from audit.cluster import INDEXED_NODES
 from audit.draws import compute_awards
@@ -54,7 +56,8 @@ def is_open_offer(exchange: Exchange, offer: Json, block: Block) -> bool:
         return False
     if exchange.route == "collections/N/offers":
         return bool(terms["target"] == {"collection": exchange.index})
-    return is_covered(offer, exchange.index, block.results.tables["items"][exchange.index])
+    item = block.results.tables["items"][exchange.index]
+    return item["owner"] != "burned" and is_covered(offer, exchange.index, item)
 
 
 def format_filter(value: Json) -> str:
@@ -83,7 +86,11 @@ def is_listed(exchange: Exchange, entry: Json, block: Block) -> bool:
             return is_open_offer(exchange, entry, block)
         case "accounts/N/grants":
             statuses = block.results.grant_statuses
-            return entry["account"] == exchange.index and is_live(entry, entry["id"], statuses)
+            return (
+                entry["account"] == exchange.index
+                and is_live(entry, entry["id"], statuses)
+                and not block.time.has_expired(entry["terms"])
+            )
         case "draws" if entry["id"] in block.results.removed_draws:
             return False
     filters = query.keys() & {"public_key", "issuer", "creator", "status"}
@@ -120,13 +127,18 @@ def add_ticket_result(entry: Json, draw: Json) -> Json:
         for winner, prize in zip(winners, compute_awards(draw, len(winners)), strict=True)
         if 0 <= winner["ticket"] - entry["first_ticket"] < entry["ticket_count"]
     ]
+    asset_totals: Counter[int] = Counter()
+    for prize in (prize["asset"] for prize in prizes if "asset" in prize):
+        asset_totals[prize["asset"]] += int(prize["amount"])
     results = {"settled": "won" if prizes else "lost", "refunded": "refunded"}
     return entry | {
         "result": results.get(status, "open"),
         "prize_count": len(prizes),
         "won_coins": str(sum(int(prize.get("coins", 0)) for prize in prizes)),
         "won_items": [prize["item"] for prize in prizes if "item" in prize],
-        "won_assets": [prize["asset"] for prize in prizes if "asset" in prize],
+        "won_assets": [
+            {"asset": asset, "amount": str(total)} for asset, total in asset_totals.items()
+        ],
     }
 
 

@@ -10,7 +10,8 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::{
     AccountId, Amount, AssetAmount, AssetId, CollectionId, DrawId, DrawStatus, GroupOutcome,
-    Height, ItemId, Operation, Outcome, Prize, SalePayment, TransactionExtension, TransactionId,
+    Height, ItemId, Operation, Outcome, Prize, SalePayment, TableId, TransactionExtension,
+    TransactionId,
 };
 
 /// Number of entries in a [`ListPage`] if the request names no limit.
@@ -18,8 +19,8 @@ pub const DEFAULT_LIST_LIMIT: usize = 50;
 /// Maximum number of entries in a [`ListPage`].
 pub const MAX_LIST_LIMIT: usize = 200;
 
-/// The position of an entry in a list. It is the same on every node and at every height. Clients
-/// treat it as an opaque string.
+/// The position of an entry in a list. It is valid on every node, from the height of its page.
+/// Clients treat it as an opaque string.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(into = "String", try_from = "String")]
 #[schema(value_type = String, pattern = "^[0-9a-f]{1,32}$")]
@@ -251,7 +252,7 @@ pub struct TicketEntry {
     pub won_coins: Amount,
     /// The item prizes among those.
     pub won_items: Vec<ItemId>,
-    /// The prizes in other assets among those.
+    /// Total of each other asset among those.
     pub won_assets: Vec<AssetAmount>,
 }
 
@@ -316,17 +317,37 @@ pub struct TradeEntry {
     pub transaction_id: Option<TransactionId>,
 }
 
-/// A prize that a ticket won.
+/// A prize that a ticket or a play won.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PrizeEntry {
-    /// Height of the block that settled the draw.
+    /// Height of the block that settled the draw or the play.
     pub height: Height,
-    /// The draw.
+    /// The draw. For a play it is 2^53 - 1, which no draw has.
     pub draw: DrawId,
-    /// Number of the winning ticket.
+    /// Number of the winning ticket, or index of the winning play among the `results` of its purchase.
     pub ticket: u32,
     /// The prize.
     pub prize: Prize,
+    /// Present if a play won the prize.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub play: Option<WinningPlay>,
+}
+
+impl PrizeEntry {
+    /// The `draw` of a play's prize. Released clients require that field, and fail at a new `kind`.
+    pub const NO_DRAW: DrawId = DrawId((1 << 53) - 1);
+}
+
+/// The purchase of the play that won a prize.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WinningPlay {
+    /// The prize table.
+    pub table: TableId,
+    /// Height of the purchase.
+    pub height: Height,
+    /// Index among the purchases of that block.
+    pub play_index: u32,
 }
 
 /// What a client can read of an entry or an event with a name that a later release has added.

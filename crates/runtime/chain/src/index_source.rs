@@ -22,13 +22,6 @@ impl ChainSource for Chain {
         self.head.get_visible_height()
     }
 
-    fn get_confirmed_time_ms(&self) -> u64 {
-        let state = self.head.get_newest_certified_state();
-        state
-            .and_then(|state| state.summary.extension)
-            .map_or(0, |extension| extension.confirmed_time_ms)
-    }
-
     fn get_max_expiry_distance(&self) -> u64 {
         self.head.read_state().get_parameters().get_max_expiry_distance()
     }
@@ -39,10 +32,11 @@ impl ChainSource for Chain {
         is_in_mempool || self.head.read_state().recent.has_receipt_above(visible_height, id)
     }
 
-    fn read_ledger(&self) -> Arc<Ledger> {
+    fn read_timed_ledger(&self) -> (Arc<Ledger>, u64) {
         // Without a visible state the API answers no query, and the index prepares for the next one.
         let state = self.head.read_visible_state().map(|visible| visible.state);
-        state.unwrap_or_else(|_| self.head.read_state()).ledger.load_shared().clone()
+        let state = state.unwrap_or_else(|_| self.head.read_state());
+        (state.ledger.load_shared().clone(), state.tip.timestamp_ms)
     }
 
     fn find_replay_height(&self, height: Height) -> Option<Height> {

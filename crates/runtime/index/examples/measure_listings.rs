@@ -27,10 +27,6 @@ impl ChainSource for StaticChain {
         Height(0)
     }
 
-    fn get_confirmed_time_ms(&self) -> u64 {
-        0
-    }
-
     fn get_max_expiry_distance(&self) -> u64 {
         MAX_EXPIRY_DISTANCE
     }
@@ -39,8 +35,8 @@ impl ChainSource for StaticChain {
         false
     }
 
-    fn read_ledger(&self) -> Arc<Ledger> {
-        self.0.clone()
+    fn read_timed_ledger(&self) -> (Arc<Ledger>, u64) {
+        (self.0.clone(), 0)
     }
 
     fn find_replay_height(&self, _: Height) -> Option<Height> {

@@ -12,6 +12,7 @@
 mod block;
 mod history;
 mod indexer;
+mod page;
 mod queries;
 mod records;
 mod source;

@@ -27,9 +27,6 @@ pub trait ChainSource: Send + Sync + 'static {
     /// Returns the newest final height.
     fn get_height(&self) -> Height;
 
-    /// Returns a time that the chain has passed. It never falls.
-    fn get_confirmed_time_ms(&self) -> u64;
-
     /// Returns the greatest distance from a block to the expiry of a transaction in it.
     fn get_max_expiry_distance(&self) -> u64;
 
@@ -37,8 +34,13 @@ pub trait ChainSource: Send + Sync + 'static {
     /// block has made this false, [`Self::read_ledger`] includes that block.
     fn is_pending(&self, id: &TransactionId) -> bool;
 
-    /// Returns the ledger after the newest final block.
-    fn read_ledger(&self) -> Arc<Ledger>;
+    /// Returns the ledger after the newest final block, and the timestamp of that block.
+    fn read_timed_ledger(&self) -> (Arc<Ledger>, u64);
+
+    /// Returns the ledger of [`Self::read_timed_ledger`].
+    fn read_ledger(&self) -> Arc<Ledger> {
+        self.read_timed_ledger().0
+    }
 
     /// Returns the height of a stored state whose later blocks are retained: the newest at or below
     /// `height`, or else the oldest above it.

@@ -253,14 +253,16 @@ function renderTicketRow(account: number, entry: TicketEntry) {
 
 function renderHistoryRow(entry: HistoryEntry) {
   if (entry.kind !== 'prize') return <TransactionRow key={entry.id} entry={entry} />;
+  const { play } = entry;
   return (
-    <li key={`${entry.draw}/${entry.ticket}`}>
+    <li key={`${entry.height}/${play?.playIndex}/${entry.draw}/${entry.ticket}`}>
       <div>
         <p>
-          Won <PrizeLabel prize={entry.prize} /> in <IndexLink kind="draw" index={entry.draw} />
+          Won <PrizeLabel prize={entry.prize} /> in{' '}
+          <IndexLink kind={play ? 'table' : 'draw'} index={play?.table ?? entry.draw} />
         </p>
         <p class="muted small">
-          with ticket {formatNumber(entry.ticket)} in{' '}
+          with {play ? 'a play' : `ticket ${formatNumber(entry.ticket)}`} in{' '}
           <IndexLink kind="block" index={entry.height} />
         </p>
       </div>

@@ -655,16 +655,34 @@ export const WINNERS_RESPONSE = codec.defineRecord<WinnersResponse>({
   winners: WINNERS,
 });
 
-/** A prize that a ticket won. */
-export interface PrizeEntry {
-  /** Height of the block that settled the draw. */
+/** The purchase of the play that won a prize. */
+export interface WinningPlay {
+  /** The prize table. */
+  table: number;
+  /** Height of the purchase. */
   height: number;
-  /** The draw. */
+  /** Index among the purchases of that block. */
+  playIndex: number;
+}
+
+export const WINNING_PLAY = codec.defineRecord<WinningPlay>({
+  table: codec.U53,
+  height: codec.U53,
+  playIndex: codec.U32,
+});
+
+/** A prize that a ticket or a play won. */
+export interface PrizeEntry {
+  /** Height of the block that settled the draw or the play. */
+  height: number;
+  /** The draw. For a play it is 2^53 - 1, which no draw has. */
   draw: number;
-  /** Number of the winning ticket. */
+  /** Number of the winning ticket, or index of the winning play among the `results` of its purchase. */
   ticket: number;
   /** The prize. */
   prize: Prize;
+  /** Present if a play won the prize. */
+  play: WinningPlay | null;
 }
 
 export const PRIZE_ENTRY = codec.defineRecord<PrizeEntry>({
@@ -672,6 +690,7 @@ export const PRIZE_ENTRY = codec.defineRecord<PrizeEntry>({
   draw: codec.U53,
   ticket: codec.U32,
   prize: PRIZE,
+  play: codec.defineOptional(WINNING_PLAY),
 });
 
 /** Reason that coins or units of an asset entered or left an account. */
@@ -815,7 +834,7 @@ export interface TicketEntry {
   wonCoins: bigint;
   /** The item prizes among those. */
   wonItems: number[];
-  /** The prizes in other assets among those. */
+  /** Total of each other asset among those. */
   wonAssets: AssetAmount[];
 }
 
@@ -829,7 +848,7 @@ export const TICKET_ENTRY = codec.defineRecord<TicketEntry>({
   prizeCount: codec.U32,
   wonCoins: codec.U64,
   wonItems: codec.defineList(codec.U53, MAX_PRIZE_COUNT),
-  wonAssets: codec.defineList(ASSET_AMOUNT, 256),
+  wonAssets: codec.defineList(ASSET_AMOUNT, MAX_PRIZE_COUNT + 1),
 });
 
 /** The way in which an item changed its owner. */

@@ -60,6 +60,8 @@ const EXISTING_DEFINITIONS: Record<string, Definition> = {
 const MAX_LIST_LENGTHS: Record<string, string> = {
   members: '2 ** 16',
   won_items: 'MAX_PRIZE_COUNT',
+  // The tiers of a draw can pay in a further asset.
+  won_assets: 'MAX_PRIZE_COUNT + 1',
 };
 const DEFAULT_MAX_LIST_LENGTH = '256';
 const PREAMBLE = `/**

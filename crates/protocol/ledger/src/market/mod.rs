@@ -170,5 +170,7 @@ pub(crate) fn list_expired_ids<Id: Copy + Ord>(
     max_count: usize,
 ) -> Vec<Id> {
     let entries = expiries.iter().take(max_count);
-    entries.map_while(|&(expiry_time_ms, id)| (expiry_time_ms <= time_ms).then_some(id)).collect()
+    entries
+        .map_while(|&(expiry_time_ms, id)| has_expired(expiry_time_ms, time_ms).then_some(id))
+        .collect()
 }

@@ -91,7 +91,7 @@ impl Ledger {
     pub fn check_grant(&self, body: &TransactionBody, time_ms: u64) -> Result<(), Refusal> {
         let Some(key) = body.get_scoped_key() else { return Ok(()) };
         (self.find_grant(body.sender, key))
-            .filter(|grant| time_ms < grant.terms.expiry_time_ms)
+            .filter(|grant| !has_expired(grant.terms.expiry_time_ms, time_ms))
             .map(drop)
             .ok_or(Refusal::InvalidGrant { sender: body.sender, grant: key.grant })
     }

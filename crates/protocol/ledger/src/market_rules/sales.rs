@@ -66,7 +66,7 @@ pub(super) fn check_expiry(
     context: &BlockContext,
 ) -> Result<(), Failure> {
     let time_ms = context.get_latest_time_ms();
-    let is_unexpired = expiry_time_ms.is_none_or(|expiry_time_ms| time_ms < expiry_time_ms);
+    let is_unexpired = expiry_time_ms.is_none_or(|expiry_ms| !has_expired(expiry_ms, time_ms));
     is_unexpired.then_some(()).ok_or(Failure::ExpiryTimePassed)
 }
 

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use dervanta_types::api::{MAX_REQUEST_ENTRY_COUNT, ReadOptions};
+use dervanta_types::api::{ErrorCode, MAX_REQUEST_ENTRY_COUNT, ReadOptions};
 use dervanta_types::marketplace::ListOptions;
 use dervanta_types::*;
 use utoipa_axum::routes;
@@ -11,6 +11,7 @@ use super::index_request::IndexRequest;
 use super::market_lists::AssetOption;
 use super::openapi::errors::{BalanceErrors, TransactionErrors};
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
+use crate::IndexBackend;
 use crate::extract::{JsonBody, PathValue, QueryValue};
 
 pub(super) fn build_statement_router() -> ApiRouter {
@@ -34,9 +35,17 @@ async fn get_statement(
     QueryValue(AssetOption { asset }): QueryValue<AssetOption>,
     QueryValue(period): QueryValue<StatementPeriod>,
 ) -> JsonResult<StatementPage> {
-    // A statement with a last height never changes, so a node that is not synced may serve it.
-    let request = if period.to_height.is_some() { request.allow_staleness() } else { request };
-    request.read_disk(move |index, page| index.read_statement(account, asset, period, page)).await
+    let read =
+        move |index: &dyn IndexBackend, page| index.read_statement(account, asset, period, page);
+    if period.to_height.is_none() {
+        return request.read_disk(read).await;
+    }
+    // A statement with a last height never changes, so a node that is not synced may serve it. It
+    // cannot deny the account, which a later block may have created.
+    match request.allow_staleness().read_disk(read).await {
+        Err(error) if error.0.code == ErrorCode::NotFound => request.read_disk(read).await,
+        result => result,
+    }
 }
 
 /// Proves accounts as they were after a past height.

@@ -8,7 +8,9 @@ use dervanta_api::{IndexBackend, serve_api};
 use dervanta_chain::open_chain;
 use dervanta_index::{ChainSource, Indexer};
 use dervanta_types::api::ErrorCode::*;
-use dervanta_types::api::{ApiError, BlockResponse, HistoryResponse, StatusResponse, TicketProof};
+use dervanta_types::api::{
+    ApiError, BlockResponse, HistoryResponse, ReceiptsResponse, StatusResponse, TicketProof,
+};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use tokio::net::TcpListener;
@@ -74,7 +76,7 @@ async fn rejects_invalid_parameters() {
         "listings?limit=0",
         "listings?limit=201",
         "listings?cursor=next",
-        "listings?allow_stale=true&cursor=10000000000000000",
+        "listings?allow_stale=true&cursor=100000000000000000000000000000000",
         "draws?status=won",
         "accounts",
         "accounts?public_key=00",
@@ -335,5 +337,43 @@ async fn node_without_index_proves_tickets_in_pages() {
         let tickets = proof.draw.record.leaf.draw.verify_tickets(AccountId(2), &proof.leaves);
         assert_eq!(Vec::from_iter(tickets.unwrap().into_iter().flatten()), [ticket]);
         assert_eq!(proof.next_cursor, next_cursor);
+    }
+}
+
+#[tokio::test]
+async fn unsynced_node_serves_a_closed_statement_and_denies_no_account() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    commit_transfers(&fixture, &mut node, 3);
+    node.stop_node().await;
+    let mut node = fixture.start_node().await;
+    node.certify_state();
+    let (indexer, api) = start_index(&fixture, &node).await;
+    wait_for_history(&indexer, 3).await;
+    api.get_json::<StatementPage>("/v1/accounts/1/statement?to_height=2").await;
+    let path = "/v1/accounts/99/statement?to_height=2";
+    assert_eq!(api.get_refusal(path).await, (503, NotSynced));
+    assert_eq!(api.get_refusal(&format!("{path}&allow_stale=true")).await, (404, NotFound));
+    commit_transfers(&fixture, &mut node, 1);
+    assert_eq!(api.get_refusal(path).await, (404, NotFound));
+}
+
+#[tokio::test]
+async fn node_refuses_a_proxy_the_receipts_that_it_may_lack() {
+    let mut fixture = Fixture::new();
+    fixture.options.is_archive = false;
+    let mut node = fixture.start_node().await;
+    let read_refusal = async |api: &Api, expiry| {
+        let id = fixture.create_query(&fixture.sign_transfer(0, expiry, 1)).id;
+        let path = format!("/v1/receipts/{id}?expiry={expiry}");
+        api.get_json::<ReceiptsResponse>(&path).await;
+        let request = api.build_get(&path).header("Dervanta-Failover", "1");
+        send_request::<ReceiptsResponse>(request).await.err()
+    };
+    assert_eq!(read_refusal(&node.api, 1).await, Some((503, NotSynced)));
+    commit_transfers(&fixture, &mut node, 170);
+    assert_eq!(read_refusal(&node.api, 1).await, Some((503, Unavailable)));
+    for expiry in [170, 171] {
+        assert_eq!(read_refusal(&node.api, expiry).await, None);
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::error::{HistoryError, HistoryResult};
 use super::keys::{FIRST_TRANSACTION_SLOT, List, Position};
+use super::prizes::StoredPrize;
 use super::reader::{EventPage, HistoryReader, collect_page};
 use super::trades::TradeCause;
 use super::writer::BlockWriter;
@@ -93,7 +94,7 @@ impl BlockWriter {
             self.insert_value(
                 List::Events,
                 slot,
-                &PrizeEntry { height: self.height, draw, ticket, prize },
+                &StoredPrize { height: self.height, draw, ticket, prize },
             );
             self.insert_value(List::History(account), slot, &());
         }
@@ -149,7 +150,10 @@ impl HistoryReader<'_> {
                     Prize::Coins(amount) => entry.won_coins.0 += amount.0,
                     Prize::Item(item) => entry.won_items.push(item),
                     Prize::Asset { asset, amount } => {
-                        entry.won_assets.push(AssetAmount { asset, amount })
+                        match entry.won_assets.iter_mut().rfind(|total| total.asset == asset) {
+                            Some(total) => total.amount.0 += amount.0,
+                            None => entry.won_assets.push(AssetAmount { asset, amount }),
+                        }
                     }
                 }
             }

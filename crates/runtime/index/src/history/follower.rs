@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use dervanta_types::Height;
 use tracing::{info, warn};
 
+use super::completion::complete_partition;
 use super::directory::remove_from_store;
 use super::error::{HistoryError, HistoryResult};
 use super::shared_store::StoreGuard;
@@ -103,7 +104,12 @@ impl HistoryFollower {
 
     fn open_store(&mut self, index: &Index) -> HistoryResult<bool> {
         let (start_time, chain) = (Instant::now(), &index.chain);
-        let result = HistoryStore::open(&self.directory, chain.get_chain_id(), self.is_suspect);
+        let result = HistoryStore::open(
+            &self.directory,
+            chain.get_chain_id(),
+            self.is_suspect,
+            complete_partition,
+        );
         // Every partition has passed its verification, so the damage is outside them.
         let attribute_error = |error: HistoryError| match self.is_suspect {
             true => error.attribute_to(&self.directory),
@@ -138,6 +144,10 @@ impl HistoryFollower {
         {
             store.skip_to_later_run(later_height);
         }
+        if let Some(retention) = self.retention {
+            // A query can have kept an expired partition on the disk.
+            store.hide_expired_partitions(store.get_expired_height(retention));
+        }
         store.sync_journal()?;
         self.replay.take_if(|replay| replay.get_state().height > store.get_height());
         info!(height = %store.get_height(), duration = ?start_time.elapsed(), "opened the history");
@@ -164,8 +174,7 @@ impl HistoryFollower {
         let is_full = read_store(index).is_partition_full(retention);
         // A partition of another chain is removed only while it is the newest.
         if is_full && read_store(index).compare_tip(&*index.chain)? != Some(false) {
-            let base_height =
-                Height(read_store(index).get_height().0.saturating_sub(retention.get()));
+            let base_height = read_store(index).get_expired_height(retention);
             edit_store(index, |store| store.hide_expired_partitions(base_height))?;
             let expired_partitions = read_store(index).take_expired_partitions(base_height);
             let partition = read_store(index)

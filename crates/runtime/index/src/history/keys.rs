@@ -12,6 +12,8 @@ const MAX_KEY_BYTES: usize = 1 + 12 + POSITION_BYTES;
 const ID_PREFIX_BYTES: usize = 8;
 /// A block's prizes take the slots below this one, since settlement precedes its transactions.
 pub(super) const FIRST_TRANSACTION_SLOT: u32 = 1 << 31;
+/// The prizes of plays take the slots from this one, and those of draws the lower ones.
+pub(super) const FIRST_PLAY_PRIZE_SLOT: u32 = 1 << 30;
 
 /// The position of an entry in a [`List`], in execution order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,10 +87,17 @@ enum Tag {
     Plays,
     AccountPlays,
     TablePlays,
+    CompleteHeight,
 }
 
 /// The key of the format version, the chain ID and the base height.
 pub(super) const HEADER_KEY: [u8; 1] = [Tag::Header as u8];
+
+/// The key of the height up to which a partition needs no [completion](super::completion).
+pub(super) const COMPLETE_HEIGHT_KEY: [u8; 1] = [Tag::CompleteHeight as u8];
+
+/// The start of each key of [`List::Trades`].
+pub(super) const TRADE_PREFIX: [u8; 1] = [Tag::Trades as u8];
 
 /// The start of each [`encode_seller_key`].
 pub(super) const SELLER_PREFIX: [u8; 1] = [Tag::Seller as u8];

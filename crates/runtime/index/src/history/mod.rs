@@ -1,5 +1,6 @@
 //! Past transactions, prizes, trades and balances, in a log-structured store on disk.
 
+mod completion;
 mod database;
 mod directory;
 mod draws;
@@ -13,6 +14,7 @@ mod panic_marker;
 mod partition;
 mod past_accounts;
 mod plays;
+mod prizes;
 mod reader;
 mod shared_store;
 mod statements;

@@ -7,16 +7,22 @@ use dervanta_types::*;
 
 use super::error::HistoryResult;
 use super::keys::{List, Position};
+use super::prizes::iter_play_prizes;
 use super::reader::{EventPage, HistoryReader, collect_page};
 use super::writer::BlockWriter;
 
 impl BlockWriter {
-    /// Adds the plays that the block settled. `ledger` is the state after it.
+    /// Adds the plays that the block settled, and their prizes. `ledger` is the state after it.
     pub(super) fn add_plays(&mut self, ledger: &Ledger) {
         for (settled, slot) in ledger.iter_settled_plays().zip(0..) {
             self.insert_value(List::Plays, slot, &*settled);
             self.insert_value(List::AccountPlays(settled.play.recipient), slot, &());
             self.insert_value(List::TablePlays(settled.play.table), slot, &());
+            for (slot, prize) in iter_play_prizes(Position { height: self.height, slot }, &settled)
+            {
+                self.insert_value(List::Events, slot, &prize);
+                self.insert_value(List::History(settled.play.recipient), slot, &());
+            }
         }
     }
 }

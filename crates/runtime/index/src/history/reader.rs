@@ -6,6 +6,7 @@ use std::sync::Arc;
 use dervanta_types::Height;
 use dervanta_types::api::BlockResponse;
 use dervanta_types::encoding::decode;
+use serde::Serialize;
 
 use super::HistoryStore;
 use super::error::HistoryResult;
@@ -13,6 +14,7 @@ use super::keys::{List, Position};
 use super::store::{Tip, TipState};
 use super::writer::BlockValue;
 use crate::StateDescription;
+use crate::page::PageBuilder;
 
 /// Entries, and the position of the one after them.
 pub(crate) type EventPage<T> = HistoryResult<(Vec<T>, Option<Position>)>;
@@ -98,13 +100,16 @@ impl<'a> StateReader<'a> {
     }
 }
 
-pub(super) fn collect_page<T>(
-    mut entries: impl Iterator<Item = HistoryResult<(Position, fjall::Slice)>>,
+pub(super) fn collect_page<T: Serialize>(
+    entries: impl Iterator<Item = HistoryResult<(Position, fjall::Slice)>>,
     limit: usize,
     load_entry: impl Fn(Position, &[u8]) -> HistoryResult<T>,
 ) -> EventPage<T> {
-    let page = (entries.by_ref().take(limit))
-        .map(|entry| entry.and_then(|(position, value)| load_entry(position, &value)))
-        .collect::<HistoryResult<_>>()?;
-    Ok((page, entries.next().transpose()?.map(|(position, _)| position)))
+    let (mut entries, mut page) = (entries.fuse(), PageBuilder::new(limit));
+    while page.has_capacity()
+        && let Some((position, value)) = entries.next().transpose()?
+    {
+        page.push_entry(load_entry(position, &value)?);
+    }
+    Ok((page.entries, entries.next().transpose()?.map(|(position, _)| position)))
 }

@@ -66,11 +66,12 @@ impl TipState {
 
 impl HistoryStore {
     /// Opens the store at its oldest run, or returns `None` if `directory` holds no partition. With
-    /// `is_suspect`, it first verifies every table.
+    /// `is_suspect`, it first verifies every table. It passes each partition to `complete_partition`.
     pub(super) fn open(
         directory: &Path,
         chain_id: ChainId,
         is_suspect: bool,
+        complete_partition: fn(&Database, &StoredPartition) -> HistoryResult<()>,
     ) -> HistoryResult<Option<Self>> {
         if !prepare_directory(directory, is_suspect)? {
             return Ok(None);
@@ -84,6 +85,7 @@ impl HistoryStore {
         for stored in &partitions {
             flush_memtables(&database, &stored.partition.keyspace)?;
         }
+        partitions.iter().try_for_each(|stored| complete_partition(&database, stored))?;
         let mut store = Self::from_partitions(database, partitions.into());
         Ok(store.skip_to_later_run(Height(u64::MAX)).then_some(store))
     }
@@ -220,6 +222,15 @@ impl HistoryStore {
         let height = self.get_height();
         let height_count = height.0 - self.get_partition(height.get_next()).base_height.0;
         height_count >= retention.get().div_ceil(RETAINED_PARTITION_COUNT)
+    }
+
+    /// Returns the last height that is expired once the newest partition, or its due successor, starts.
+    pub(super) fn get_expired_height(&self, retention: NonZeroU64) -> Height {
+        let height = match self.is_partition_full(retention) {
+            true => self.get_height(),
+            false => self.get_partition(self.get_height().get_next()).base_height,
+        };
+        Height(height.0.saturating_sub(retention.get()))
     }
 
     /// Hides the partitions that end at or before `base_height`.

@@ -31,7 +31,9 @@ impl BlockWriter {
         });
         let cosigners = cosigners.filter_map(|cosigner| cosigner.get_account());
         let mut accounts = Vec::from_iter(
-            cosigners.chain([transaction.sender]).chain(events.iter().filter_map(get_subject)),
+            cosigners
+                .chain([transaction.sender])
+                .chain(events.iter().flat_map(list_subjects).flatten()),
         );
         accounts.sort_unstable();
         accounts.dedup();
@@ -41,32 +43,31 @@ impl BlockWriter {
     }
 }
 
-/// Returns the account whose balances, items or keys `event` changes without its signature. A new
-/// account is always credited, even with 0 coins.
-fn get_subject(event: &TraceEvent) -> Option<AccountId> {
-    match event {
+/// Returns the accounts whose balances, items, plays or keys `event` changes. A new account is always
+/// credited, even with 0 coins.
+fn list_subjects(event: &TraceEvent) -> [Option<AccountId>; 2] {
+    let account = match event {
+        TraceEvent::Ownership(change) => {
+            return [change.previous_owner, Some(change.owner)].map(|owner| owner?.get_account());
+        }
         TraceEvent::Balance(BalanceChange {
             cause: BalanceCause::Royalty | BalanceCause::Commission,
             amount: 0,
             ..
         }) => None,
         TraceEvent::Balance(change) | TraceEvent::Holding(_, change) => Some(change.account),
-        TraceEvent::Sale(sale) => Some(sale.buyer),
         TraceEvent::Operation { operation: Operation::Market(operation), .. } => {
             match **operation {
                 MarketOperation::Play(request) => Some(request.recipient),
                 _ => None,
             }
         }
-        TraceEvent::Operation {
-            operation:
-                Operation::TransferItem { recipient: account, .. }
-                | Operation::MintEditions { recipient: account, .. }
-                | Operation::RecoverAccount { account, .. },
-            ..
-        } => Some(*account),
+        TraceEvent::Operation { operation: Operation::RecoverAccount { account, .. }, .. } => {
+            Some(*account)
+        }
         _ => None,
-    }
+    };
+    [account, None]
 }
 
 impl HistoryReader<'_> {
@@ -81,7 +82,7 @@ impl HistoryReader<'_> {
             Ok(if position.is_transaction() {
                 AccountHistoryEntry::Transaction(decode_transaction(&value)?)
             } else {
-                AccountHistoryEntry::Prize(decode(&value)?)
+                AccountHistoryEntry::Prize(self.decode_prize(position.slot, &value)?)
             })
         })
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use dervanta_ledger::TraceEvent;
-use dervanta_types::encoding::{append_encoding, decode};
+use dervanta_types::encoding::{append_encoding, decode, encode};
 use dervanta_types::marketplace::TransactionEntry;
 use dervanta_types::*;
 use fjall::{Database, Keyspace, OwnedWriteBatch};
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::HistoryStore;
 use super::database::{flush_memtables, limit_memtables};
 use super::error::HistoryResult;
-use super::keys::{List, ListKey, Position};
+use super::keys::{COMPLETE_HEIGHT_KEY, List, ListKey, Position};
 use super::store::{Tip, TipState};
 use crate::block::{describe_transactions, split_trace};
 use crate::{ReplayedBlock, StateDescription};
@@ -157,6 +157,7 @@ impl HistoryStore {
             writer.insert_at_end(List::Blocks, &());
             untraced_height = height;
         }
+        batch.insert(&writer.keyspace, COMPLETE_HEIGHT_KEY, encode(&height));
         writer.finish_block(batch)?;
         // `parent_state` keeps the old ledger alive until the lock is released.
         *self.tip.lock() = Tip { height, untraced_height, state };

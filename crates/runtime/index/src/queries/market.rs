@@ -7,9 +7,10 @@ use dervanta_types::marketplace::{ListPage, RecordEntry};
 use dervanta_types::*;
 use itertools::Itertools;
 
-use super::records::{collect_records, scan_candidates};
+use super::cursors::{decode_id_cursor, get_event_cursor_height, get_id_cursor_height};
+use super::records::{collect_records, collect_tables, scan_candidates};
 use crate::Index;
-use crate::records::iter_newest_ids;
+use crate::records::{ISSUER_RANK_FLAG, find_royalty, iter_newest_ids};
 
 impl MarketIndex for Index {
     fn read_assets(&self, issuer: Option<AccountId>, page: PageRequest) -> RecordPageResult<Asset> {
@@ -20,8 +21,9 @@ impl MarketIndex for Index {
     }
 
     fn read_holdings(&self, account: AccountId, page: PageRequest) -> RecordPageResult<Holding> {
+        self.check_height(get_id_cursor_height(page))?;
         self.check_account(account)?;
-        let start = self.parse_cursor(page, |cursor| cursor.0.try_into().ok())?;
+        let start = self.parse_cursor(page, |cursor| decode_id_cursor(cursor).1.try_into().ok())?;
         self.read_records(page, |records, _| {
             let holdings = records.ledger.iter_holdings(account, AssetId(start.unwrap_or(0)));
             let mut entries =
@@ -34,7 +36,7 @@ impl MarketIndex for Index {
         self.read_records(page, |records, start| {
             let ids =
                 iter_newest_ids(&records.market.tables, (filter.creator, filter.status), start);
-            collect_records(ids, page, |id| records.ledger.get_table(TableId(id)))
+            collect_tables(records, ids, page)
         })
     }
 
@@ -42,6 +44,7 @@ impl MarketIndex for Index {
         match filter {
             OfferFilter::Best(target, asset) => self.list_best_offers(target, asset, page),
             OfferFilter::Bidder(bidder) => {
+                self.check_height(get_id_cursor_height(page))?;
                 self.check_account(bidder)?;
                 self.read_records(page, |records, start| {
                     let ids = iter_newest_ids(&records.market.offers_by_bidder, bidder, start);
@@ -52,12 +55,16 @@ impl MarketIndex for Index {
     }
 
     fn read_grants(&self, account: AccountId, page: PageRequest) -> RecordPageResult<Grant> {
+        self.check_height(get_id_cursor_height(page))?;
         self.check_account(account)?;
         self.read_records(page, |records, start| {
             let min_id = records.ledger.get_account_grants(account).min_grant.0.into();
             let ids = iter_newest_ids(&records.market.grants, account, start);
             let live_ids = ids.take_while(|&id| id >= min_id);
-            collect_records(live_ids, page, |id| records.ledger.get_grant(GrantId(id as u32)))
+            collect_records(live_ids, page, |id| {
+                let grant = records.ledger.get_grant(GrantId(id as u32));
+                grant.filter(|grant| !has_expired(grant.terms.expiry_time_ms, records.timestamp_ms))
+            })
         })
     }
 
@@ -66,6 +73,7 @@ impl MarketIndex for Index {
         filter: PlayFilter,
         page: PageRequest,
     ) -> IndexResult<ListPage<PlayEntry>> {
+        self.check_height(get_event_cursor_height(page))?;
         match filter {
             PlayFilter::Recipient(account) => self.check_account(account)?,
             PlayFilter::Table(id) => {
@@ -115,18 +123,30 @@ impl Index {
                 self.check_record::<Collection>("collection", id.0).map(|()| None)
             }
         }?;
-        let start = page.list.cursor.map_or(0, |cursor| cursor.0);
-        let time_ms = self.chain.get_confirmed_time_ms();
         self.read_cursor_page(page, |records| {
-            let edition = item.and_then(|id| records.ledger.get_item(id)?.edition);
+            let record = item.map(|id| records.ledger.get_item(id));
+            let (owner, edition) = match record {
+                None => (None, None),
+                // Nobody can accept an offer for a burned item, or for one above `records.ledger`.
+                Some(None | Some(Item { owner: Owner::Burned, .. })) => return Default::default(),
+                Some(Some(item)) => (item.owner.get_account(), item.edition),
+            };
+            // A traversal keeps the order of its first page, even if the owner changes.
+            let start = match (page.list.cursor, find_royalty(&records.ledger, target)) {
+                (Some(cursor), _) => cursor.0,
+                (None, Some((issuer, _))) if owner == Some(issuer) => ISSUER_RANK_FLAG,
+                (None, _) => 0,
+            };
             let collection = edition.map(|edition| OfferTarget::Collection(edition.collection));
             let targets = [target].into_iter().chain(collection);
             let ranks = targets.map(|target| records.market.iter_offer_ranks(target, asset, start));
-            scan_candidates(ranks.kmerge(), page, |id| {
-                records.ledger.get_offer(OfferId(id)).filter(|offer| {
-                    time_ms < offer.terms.expiry_time_ms
+            scan_candidates(ranks.kmerge(), page, |rank| {
+                let id = (rank & !ISSUER_RANK_FLAG) as u64;
+                let record = records.ledger.get_offer(OfferId(id)).filter(|offer| {
+                    !has_expired(offer.terms.expiry_time_ms, records.timestamp_ms)
                         && item.is_none_or(|item| offer.covers_item(item, edition))
-                })
+                })?;
+                Some(RecordEntry { id, record })
             })
         })
     }

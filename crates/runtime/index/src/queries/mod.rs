@@ -1,5 +1,6 @@
 //! The marketplace queries, with their cursors and errors.
 
+mod cursors;
 mod market;
 mod records;
 mod statements;
@@ -12,6 +13,7 @@ use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use tokio::sync::watch;
 
+use self::cursors::{get_event_cursor_height, get_id_cursor_height};
 use self::records::{collect_draws, collect_items, collect_records, scan_candidates};
 use crate::Index;
 use crate::history::{
@@ -43,6 +45,7 @@ impl IndexBackend for Index {
     }
 
     fn read_items(&self, owner: AccountId, page: PageRequest) -> RecordPageResult<Item> {
+        self.check_height(get_id_cursor_height(page))?;
         self.check_account(owner)?;
         self.read_records(page, |records, start| {
             collect_items(records, records.items.iter_owned_items(owner, start.unwrap_or(0)), page)
@@ -55,14 +58,15 @@ impl IndexBackend for Index {
         collection: CollectionId,
         page: PageRequest,
     ) -> RecordPageResult<Item> {
+        self.check_height(get_id_cursor_height(page))?;
         self.check_account(owner)?;
         self.check_record::<Collection>("collection", collection.0)?;
-        let start = self.parse_cursor(page, |cursor| cursor.0.try_into().ok())?;
-        self.read_cursor_page(page, |records| {
+        self.read_id_page(page, |records, start| {
             let ids = records.items.iter_owned_members(owner, collection, start.unwrap_or(0));
             scan_candidates(ids.map(u128::from), page, |id| {
-                let item = records.ledger.get_item(ItemId(id));
-                item.filter(|item| item.get_collection() == Some(collection))
+                let (id, item) = (id as u64, records.ledger.get_item(ItemId(id as u64)));
+                let record = item.filter(|item| item.get_collection() == Some(collection))?;
+                Some(RecordEntry { id, record })
             })
         })
     }
@@ -87,6 +91,7 @@ impl IndexBackend for Index {
         collection: CollectionId,
         page: PageRequest,
     ) -> RecordPageResult<Item> {
+        self.check_height(get_id_cursor_height(page))?;
         self.check_record::<Collection>("collection", collection.0)?;
         self.read_records(page, |records, start| {
             collect_items(records, records.items.iter_members(collection, start.unwrap_or(0)), page)
@@ -105,6 +110,7 @@ impl IndexBackend for Index {
         buyer: AccountId,
         page: PageRequest,
     ) -> IndexResult<ListPage<TicketEntry>> {
+        self.check_height(get_event_cursor_height(page))?;
         self.check_account(buyer)?;
         self.read_events(page, |reader, start| {
             reader.list_tickets(&self.chain.read_ledger(), buyer, start, page.list.limit)
@@ -116,11 +122,13 @@ impl IndexBackend for Index {
         account: AccountId,
         page: PageRequest,
     ) -> IndexResult<ListPage<AccountHistoryEntry>> {
+        self.check_height(get_event_cursor_height(page))?;
         self.check_account(account)?;
         self.read_events(page, |reader, start| reader.list_history(account, start, page.list.limit))
     }
 
     fn read_trades(&self, item: ItemId, page: PageRequest) -> IndexResult<ListPage<TradeEntry>> {
+        self.check_height(get_event_cursor_height(page))?;
         self.check_record::<Item>("item", item.0)?;
         let start = self.parse_cursor(page, Position::from_cursor)?;
         self.read_state(get_required_height(page, start), |reader| {
@@ -311,6 +319,14 @@ impl Index {
             let message = format!("cursor {cursor} does not belong to this list");
             self.create_error(ErrorCode::InvalidRequest, message)
         })
+    }
+
+    /// Fails while the node is below the `height` of a cursor, so that it denies no newer record.
+    fn check_height(&self, height: Height) -> IndexResult<()> {
+        match self.chain.read_ledger().get_height() {
+            node_height if node_height >= height => Ok(()),
+            node_height => Err(self.create_lag_error(Some(node_height), height)),
+        }
     }
 
     fn check_account(&self, id: AccountId) -> IndexResult<()> {

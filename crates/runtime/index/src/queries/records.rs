@@ -6,7 +6,9 @@ use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use itertools::Itertools;
 
+use super::cursors::{decode_id_cursor, encode_id_cursor, get_id_cursor_height};
 use crate::Index;
+use crate::page::PageBuilder;
 use crate::records::RecordIndex;
 
 /// A page of draws ends with the one that brings the winners of its prize tiers to this number.
@@ -30,16 +32,15 @@ const MAX_PAGE_CANDIDATE_COUNT: usize = 10_000;
 /// Entries, and the cursor of the next page.
 type CursorPage<R> = (Vec<RecordEntry<R>>, Option<u128>);
 
-/// Collects the matching records among `cursors`, whose low halves are IDs.
+/// Collects the records that `find_match` returns for `cursors`.
 pub(super) fn scan_candidates<R>(
     cursors: impl Iterator<Item = u128>,
     page: PageRequest,
-    find_match: impl Fn(u64) -> Option<R>,
+    find_match: impl Fn(u128) -> Option<RecordEntry<R>>,
 ) -> CursorPage<R> {
     let mut entries = Vec::new();
     for (candidate_count, cursor) in cursors.enumerate() {
-        let id = cursor as u64;
-        let entry = find_match(id).map(|record| RecordEntry { id, record });
+        let entry = find_match(cursor);
         if candidate_count == MAX_PAGE_CANDIDATE_COUNT
             || (entry.is_some() && entries.len() == page.list.limit)
         {
@@ -65,17 +66,32 @@ pub(super) fn collect_draws(
 ) -> RecordPage<Draw> {
     let mut draws =
         ids.filter_map(|id| Some(RecordEntry { id, record: records.ledger.get_draw(DrawId(id))? }));
-    let (mut entries, mut winner_count) = (Vec::new(), 0);
-    while entries.len() < page.list.limit
+    let (mut builder, mut winner_count) = (PageBuilder::new(page.list.limit), 0);
+    while builder.has_capacity()
         && winner_count < MAX_PAGE_WINNER_COUNT
         && let Some(entry) = draws.next()
     {
         if let DrawStatus::Settled { winners, .. } = &entry.record.status {
             winner_count += winners.len().saturating_sub(entry.record.terms.prizes.len());
         }
-        entries.push(entry);
+        builder.push_entry(entry);
     }
-    (entries, draws.next())
+    (builder.entries, draws.next())
+}
+
+pub(super) fn collect_tables(
+    records: &RecordIndex,
+    ids: impl Iterator<Item = u64>,
+    page: PageRequest,
+) -> RecordPage<PrizeTable> {
+    let load_table = |id| Some(RecordEntry { id, record: records.ledger.get_table(TableId(id))? });
+    let (mut tables, mut builder) = (ids.filter_map(load_table), PageBuilder::new(page.list.limit));
+    while builder.has_capacity()
+        && let Some(entry) = tables.next()
+    {
+        builder.push_entry(entry);
+    }
+    (builder.entries, tables.next())
 }
 
 impl Index {
@@ -85,8 +101,25 @@ impl Index {
         page: PageRequest,
         read: impl FnOnce(&RecordIndex, Option<u64>) -> RecordPage<R>,
     ) -> RecordPageResult<R> {
-        let start = self.parse_cursor(page, |Cursor(value)| value.try_into().ok())?;
-        self.read_record_page(page, |records| read(records, start), |entry| entry.id.into())
+        self.read_id_page(page, |records, start| {
+            let (entries, next_entry) = read(records, start);
+            (entries, next_entry.map(|entry| entry.id.into()))
+        })
+    }
+
+    /// Performs [`Self::read_records`] for a `read` that returns the next ID.
+    pub(super) fn read_id_page<R>(
+        &self,
+        page: PageRequest,
+        read: impl FnOnce(&RecordIndex, Option<u64>) -> CursorPage<R>,
+    ) -> RecordPageResult<R> {
+        let start = page.list.cursor.map(|cursor| decode_id_cursor(cursor).1);
+        let min_height = page.min_height.max(get_id_cursor_height(page));
+        self.read_cursor_page(PageRequest { min_height, ..page }, |records| {
+            let (entries, next_id) = read(records, start);
+            let height = records.ledger.get_height();
+            (entries, next_id.map(|id| encode_id_cursor(height, id as u64).0))
+        })
     }
 
     pub(super) fn list_listings(
@@ -96,6 +129,9 @@ impl Index {
     ) -> RecordPageResult<Item> {
         let ListingFilter { collection, min_price, max_price, .. } = filter;
         let order = self.select_order(filter)?;
+        if order == ListingOrder::Id {
+            self.check_height(get_id_cursor_height(page))?;
+        }
         collection.map_or(Ok(()), |id| self.check_record::<Collection>("collection", id.0))?;
         let plain_scope =
             filter.asset.is_none_or(|asset| asset == AssetId::COIN).then_some(collection);
@@ -138,9 +174,13 @@ impl Index {
                 collect_items(records, keys.map(|key| key.1), page)
             }
         };
-        self.read_record_page(page, read, |RecordEntry { id, record }| {
-            u128::from(record.get_listing().map_or(0, |listing| listing.price.0)) << u64::BITS
-                | u128::from(id)
+        self.read_cursor_page(page, |records| {
+            let (entries, next_entry) = read(records);
+            let next_cursor = next_entry.map(|RecordEntry { id, record }| {
+                u128::from(record.get_listing().map_or(0, |listing| listing.price.0)) << u64::BITS
+                    | u128::from(id)
+            });
+            (entries, next_cursor)
         })
     }
 
@@ -157,18 +197,6 @@ impl Index {
             }
             (_, _, order) => Ok(order.unwrap_or(ListingOrder::PriceAscending)),
         }
-    }
-
-    fn read_record_page<R>(
-        &self,
-        page: PageRequest,
-        read: impl FnOnce(&RecordIndex) -> RecordPage<R>,
-        encode_cursor: impl FnOnce(RecordEntry<R>) -> u128,
-    ) -> RecordPageResult<R> {
-        self.read_cursor_page(page, |records| {
-            let (entries, next_entry) = read(records);
-            (entries, next_entry.map(encode_cursor))
-        })
     }
 
     pub(super) fn read_cursor_page<R>(

@@ -20,8 +20,9 @@ impl Index {
         let required_height = period.to_height.or(opening_height).unwrap_or_default();
         self.check_finality(required_height)?;
         // A node below `required_height` cannot know whether the account exists.
-        self.check_account(key.account)?;
         let start_height = start.map(|position| position.height);
+        self.check_height(start_height.unwrap_or_default())?;
+        self.check_account(key.account)?;
         let min_height = page.min_height.max(required_height).max(start_height.unwrap_or_default());
         self.read_state(min_height, |reader| {
             let from_height = self.resolve_from_height(reader, period.from_height)?;

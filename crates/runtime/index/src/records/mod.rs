@@ -18,12 +18,15 @@ use dervanta_types::{Account, AccountId};
 
 pub(crate) use self::items::ItemIndex;
 use self::market::MarketSets;
+pub(crate) use self::market::{ISSUER_RANK_FLAG, find_royalty};
 pub(crate) use self::sets::iter_newest_ids;
 use self::sets::{FilterKey, list_filter_keys, update_set};
 use crate::Index;
 
 pub(crate) struct RecordIndex {
     pub ledger: Arc<Ledger>,
+    /// The timestamp of the block of `ledger`, by which its listings, offers and grants expire.
+    pub timestamp_ms: u64,
     pub items: ItemIndex,
     pub market: MarketSets,
     /// It is keyed, so that nobody can create accounts whose hash is that of another key.
@@ -37,18 +40,16 @@ pub(crate) struct RecordIndex {
 
 /// Brings the record index to the newest ledger, and returns whether there was work.
 pub(crate) fn advance_records(index: &Index) -> bool {
-    // In this order, no listing expires that the ledger could still sell.
-    let time_ms = index.chain.get_confirmed_time_ms();
-    let (start_time, ledger) = (Instant::now(), index.chain.read_ledger());
+    let (start_time, (ledger, timestamp_ms)) = (Instant::now(), index.chain.read_timed_ledger());
     let height = ledger.get_height();
     let old_ledger = index.records.read().as_ref().map(|records| records.ledger.clone());
     if old_ledger.as_ref().is_some_and(|ledger| ledger.get_height() == height) {
         return false;
     }
     match &mut *index.records.write() {
-        Some(records) => records.replace_ledger(ledger, time_ms),
+        Some(records) => records.replace_ledger(ledger, timestamp_ms),
         records => {
-            *records = Some(RecordIndex::new(ledger, time_ms));
+            *records = Some(RecordIndex::new(ledger, timestamp_ms));
             tracing::info!(%height, duration = ?start_time.elapsed(), "built the record index");
         }
     }
@@ -57,7 +58,7 @@ pub(crate) fn advance_records(index: &Index) -> bool {
 
 impl RecordIndex {
     /// Builds the large sets from lists, which is faster than insertion and fills their nodes.
-    fn new(ledger: Arc<Ledger>, time_ms: u64) -> Self {
+    fn new(ledger: Arc<Ledger>, timestamp_ms: u64) -> Self {
         let key_hasher = RandomState::new();
         let accounts =
             ledger.diff_accounts(None).filter_map(|change| Some((change.id, change.new?)));
@@ -67,15 +68,18 @@ impl RecordIndex {
                 .flat_map(|(id, account)| hash_keys(&key_hasher, id, &account))
                 .collect(),
             items: ItemIndex::new(
-                ledger.diff_items(None).inspect(|change| market.apply_item_change(change)),
+                ledger
+                    .diff_items(None)
+                    .inspect(|change| market.apply_item_change(change, timestamp_ms)),
             ),
             market,
             key_hasher,
             collections_by_issuer: BTreeSet::new(),
             draws: BTreeSet::new(),
             ledger,
+            timestamp_ms,
         };
-        index.update_small_sets(None, time_ms);
+        index.update_small_sets(None);
         index
     }
 
@@ -96,7 +100,9 @@ impl RecordIndex {
         self.collections_by_issuer.range((issuer, 0)..=(issuer, start)).rev().map(|key| key.1)
     }
 
-    fn replace_ledger(&mut self, ledger: Arc<Ledger>, time_ms: u64) {
+    fn replace_ledger(&mut self, ledger: Arc<Ledger>, timestamp_ms: u64) {
+        self.market.apply_time_change(&self.ledger, self.timestamp_ms, timestamp_ms);
+        self.timestamp_ms = timestamp_ms;
         let old_ledger = std::mem::replace(&mut self.ledger, ledger);
         let ancestor = Some(&*old_ledger);
         for change in self.ledger.diff_accounts(ancestor) {
@@ -107,14 +113,13 @@ impl RecordIndex {
         }
         for change in self.ledger.diff_items(ancestor) {
             self.items.apply_change(&change);
-            self.market.apply_item_change(&change);
+            self.market.apply_item_change(&change, timestamp_ms);
         }
-        self.update_small_sets(ancestor, time_ms);
+        self.update_small_sets(ancestor);
     }
 
-    fn update_small_sets(&mut self, ancestor: Option<&Ledger>, time_ms: u64) {
+    fn update_small_sets(&mut self, ancestor: Option<&Ledger>) {
         self.market.apply_ledger(&self.ledger, ancestor);
-        self.market.remove_expired_listings(&self.ledger, time_ms);
         for change in self.ledger.diff_collections(ancestor) {
             update_set(&mut self.collections_by_issuer, &change, |id, collection| {
                 [(None, id), (Some(collection.issuer), id)]

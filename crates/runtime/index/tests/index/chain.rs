@@ -109,10 +109,6 @@ impl ChainSource for TestChain {
         Height(self.states.read_recursive().len() as u64 - 1)
     }
 
-    fn get_confirmed_time_ms(&self) -> u64 {
-        self.get_height().0 * crate::fixture::ROUND_INTERVAL_MS
-    }
-
     fn get_max_expiry_distance(&self) -> u64 {
         MAX_EXPIRY_DISTANCE
     }
@@ -123,8 +119,10 @@ impl ChainSource for TestChain {
         self.availability.lock().pending_id == Some(*id)
     }
 
-    fn read_ledger(&self) -> Arc<Ledger> {
-        Arc::new(self.states.read().last().unwrap().ledger.clone())
+    fn read_timed_ledger(&self) -> (Arc<Ledger>, u64) {
+        let states = self.states.read();
+        let state = states.last().unwrap();
+        (Arc::new(state.ledger.clone()), state.timestamp_ms)
     }
 
     fn find_replay_height(&self, height: Height) -> Option<Height> {

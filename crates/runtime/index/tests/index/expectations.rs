@@ -43,7 +43,8 @@ pub fn scan_events(chain: &TestChain, height: Height) -> Vec<Event> {
             && closing_height.get_next() == height
         {
             for (winner, prize) in winners.into_iter().zip(record.iter_awarded_prizes()) {
-                let entry = PrizeEntry { height, draw: DrawId(id), ticket: winner.ticket, prize };
+                let (draw, ticket) = (DrawId(id), winner.ticket);
+                let entry = PrizeEntry { height, draw, ticket, prize, play: None };
                 events.push((vec![winner.account], AccountHistoryEntry::Prize(entry)));
             }
         }

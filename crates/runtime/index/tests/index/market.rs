@@ -4,7 +4,7 @@ use dervanta_api::IndexBackend;
 use dervanta_index::ChainSource;
 use dervanta_ledger_fixture::market::*;
 use dervanta_ledger_fixture::market_workload::MarketWorkload;
-use dervanta_types::marketplace::{ListingFilter, TicketResult, TradeKind};
+use dervanta_types::marketplace::{ListingFilter, MAX_LIST_LIMIT, TicketResult, TradeKind};
 use dervanta_types::*;
 use tempfile::TempDir;
 
@@ -78,4 +78,44 @@ fn no_list_states_an_asset_as_coins_or_omits_a_commission() {
             .read_listings(ListingFilter::default(), request)),
         []
     );
+}
+
+#[test]
+fn sums_the_prizes_of_tickets_by_asset() {
+    let chain = TestChain::from_fixture(0, MarketWorkload::create_fixture());
+    let rules = [DrawRule::Asset(AssetId(1)), build_tier_rule(300, 3, 0)];
+    chain.execute_operations(&[
+        (0, build_asset(None)),
+        (0, build_asset_mint(1, 1_000, 0)),
+        (0, add_draw_rules(build_draw(0, 300, 9, &[]), &rules)),
+        (4, build_asset_tickets(0, 300, 1, 0)),
+    ]);
+    chain.execute_operations(&[]);
+    let directory = TempDir::new().unwrap();
+    let node = Node::start(&chain, directory.path());
+    let tickets =
+        node.read_list(FIRST_HEIGHT, |index, request| index.read_tickets(AccountId(4), request));
+    assert_eq!(tickets[0].prize_count, 300);
+    assert_eq!(tickets[0].won_assets, [AssetAmount { asset: AssetId(1), amount: Amount(900) }]);
+}
+
+#[test]
+fn ends_a_page_of_large_transactions_at_its_size_limit() {
+    let chain = TestChain::from_fixture(0, MarketWorkload::create_fixture());
+    // Account 1 lacks the asset, so each creation fails.
+    let outcomes = vec![(u32::MAX, build_amount_prize(u32::MAX, u64::MAX)); MAX_OUTCOME_COUNT];
+    let creation = build_table(TableKind::FixedOdds, (0, 1), &outcomes);
+    let create_transaction = |salt| build_transaction(1, 1, salt, creation.clone());
+    chain.execute_block((0..MAX_LIST_LIMIT as u64).map(create_transaction).collect());
+    let directory = TempDir::new().unwrap();
+    let node = Node::start(&chain, directory.path());
+    let (mut request, mut lengths) = (node.create_request(None), Vec::new());
+    request.list.limit = MAX_LIST_LIMIT;
+    while lengths.is_empty() || request.list.cursor.is_some() {
+        let page = node.read_when_ready(|index| index.read_history(AccountId(1), request)).unwrap();
+        assert!(serde_json::to_vec(&page).unwrap().len() < (1 << 20) + (64 << 10));
+        lengths.push(page.entries.len());
+        request.list.cursor = page.next_cursor;
+    }
+    assert!(lengths.len() > 1 && lengths.iter().sum::<usize>() == MAX_LIST_LIMIT, "{lengths:?}");
 }

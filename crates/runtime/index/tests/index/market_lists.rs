@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use crate::chain::TestChain;
 use crate::support::Node;
 
-fn list_ids<R>(entries: Vec<RecordEntry<R>>) -> Vec<u64> {
+pub fn list_ids<R>(entries: Vec<RecordEntry<R>>) -> Vec<u64> {
     entries.into_iter().map(|entry| entry.id).collect()
 }
 
@@ -90,7 +90,9 @@ fn lists_the_records_of_each_account() {
                 (
                     list_ids(node.read_list(None, |index, page| index.read_grants(account, page))),
                     select_ids(ledger.diff_grants(None), |id, grant| {
-                        grant.account == account && id >= min_grant.0.into()
+                        grant.account == account
+                            && id >= min_grant.0.into()
+                            && grant.terms.expiry_time_ms > node.chain.read_timed_ledger().1
                     }),
                 ),
                 (

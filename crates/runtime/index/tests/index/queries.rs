@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use dervanta_api::{IndexBackend, PageRequest};
+use dervanta_api::{IndexBackend, MarketIndex, PageRequest};
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_index::ChainSource;
 use dervanta_types::api::ErrorCode::*;
@@ -71,6 +71,36 @@ fn continues_pages_while_blocks_arrive() {
     assert_eq!(page.entries, history[second_page.clone()]);
     let page = read_draws(&node.index, node.create_request(draw_cursor)).unwrap();
     assert_eq!(Vec::from_iter(page.entries.iter().map(|draw| draw.id)), draw_ids[second_page]);
+}
+
+#[test]
+fn lagging_node_refuses_the_cursor_of_a_later_page() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let [node, lagging_node] =
+        [0, 1].map(|index| Node::start(&TestChain::new(0), directories[index].path()));
+    let owner = AccountId(node.chain.read_ledger().get_summary().account_count);
+    let mints = vec![(0, Operation::MintItem { name: "item".into() }); 3 * PAGE_LIMIT];
+    node.chain.execute_operations(&mints);
+    let read_items = |node: &Node, owner, cursor| {
+        node.index.read_items(owner, node.create_request(cursor)).map(|page| page.entries)
+    };
+    let page =
+        node.read_when_ready(|index| index.read_items(AccountId(0), node.create_request(None)));
+    let cursor = page.unwrap().next_cursor;
+    lagging_node.check_records();
+    // The node cannot deny `owner` either.
+    for owner in [AccountId(0), owner] {
+        assert_eq!(get_error_code(read_items(&lagging_node, owner, cursor)), HeightNotReached);
+    }
+    let result = lagging_node.index.read_draws(None.into(), lagging_node.create_request(cursor));
+    assert_eq!(get_error_code(result), HeightNotReached);
+    let history_request = lagging_node.create_request(Some(Cursor(1 << 32)));
+    let result = lagging_node.index.read_history(owner, history_request);
+    assert_eq!(get_error_code(result), HeightNotReached);
+
+    lagging_node.chain.execute_operations(&mints);
+    let entries = lagging_node.read_when_ready(|_| read_items(&lagging_node, AccountId(0), cursor));
+    assert_eq!(entries.unwrap(), read_items(&node, AccountId(0), cursor).unwrap());
 }
 
 #[test]
@@ -166,10 +196,7 @@ fn rejects_cursors_outside_a_list() {
     node.check_history(Height(6));
     let (index, account) = (&node.index, AccountId(0));
     let request = |value| node.create_request(Some(Cursor(value)));
-    assert_eq!(
-        get_error_code(index.read_listings(ListingFilter::default(), request(1 << 64))),
-        InvalidRequest
-    );
+    assert_eq!(get_error_code(index.read_holdings(account, request(1 << 32))), InvalidRequest);
     assert_eq!(get_error_code(index.read_history(account, request(u128::MAX))), InvalidRequest);
     assert_eq!(get_error_code(index.read_history(account, request(5 << 32))), Pruned);
     assert_eq!(get_error_code(index.read_tickets(account, request(13 << 32))), HeightNotReached);
@@ -203,8 +230,26 @@ fn ends_a_page_of_draws_at_the_limit_of_winners() {
     let page = node
         .read_when_ready(|index| index.read_draws(None.into(), node.create_request(None)))
         .unwrap();
-    assert_eq!((page.entries.len(), page.next_cursor), (2, Some(Cursor(0))));
+    assert_eq!((page.entries.len(), page.next_cursor), (2, Some(Cursor(2 << 64))));
     let tickets =
         node.read_list(Some(Height(1)), |index, page| index.read_tickets(AccountId(0), page));
     assert_eq!(Vec::from_iter(tickets.iter().map(|entry| entry.prize_count)), [ticket_cap; 3]);
+}
+
+/// A price and an ID fill the cursor, and nodes of the first release of version 4 would misread a height.
+#[test]
+#[should_panic(expected = "known issue: a lagging node ends a list by price")]
+fn known_issue_lagging_node_serves_the_cursor_of_a_price() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let [node, lagging_node] =
+        [0, 1].map(|index| Node::start(&TestChain::new(0), directories[index].path()));
+    node.chain.execute_operations(&[(0, build_listing(0, 9))]);
+    let filter = ListingFilter { sort: Some(ListingOrder::PriceAscending), ..Default::default() };
+    let mut request = node.create_request(None);
+    request.list.limit = 1;
+    let page = node.read_when_ready(|index| index.read_listings(filter, request)).unwrap();
+    lagging_node.check_records();
+    let request = lagging_node.create_request(Some(page.next_cursor.unwrap()));
+    let result = lagging_node.index.read_listings(filter, request);
+    assert!(result.is_err(), "known issue: a lagging node ends a list by price");
 }

@@ -70,3 +70,27 @@ fn stalled_query_keeps_its_partitions_and_does_not_block_the_index() {
     node.check_history(Height(11));
     node.wait_until(|| count_partitions() == 9);
 }
+
+#[test]
+fn restart_hides_the_expired_partitions_that_a_query_has_kept() {
+    let (chain, directory) = (TestChain::new(5), TempDir::new().unwrap());
+    let node = Node::start_with_retention(&chain, directory.path(), RETENTION);
+    node.execute_random_blocks(1);
+    node.check_history(Height(1));
+    let (index, barrier) = (node.index.clone(), Arc::new(Barrier::new(2)));
+    *chain.lookup_barrier.lock() = Some(barrier.clone());
+    let query =
+        thread::spawn(move || index.read_transaction(TransactionId([1; 32]), None, Height(0)));
+    barrier.wait();
+    let result = catch_unwind(AssertUnwindSafe(|| {
+        node.execute_random_blocks(24);
+        node.wait_for_history();
+    }));
+    barrier.wait();
+    result.unwrap();
+    query.join().unwrap().unwrap_err();
+    assert_eq!(node.get_first_height(), Height(9));
+    drop(node);
+
+    Node::start_with_retention(&chain, directory.path(), RETENTION).check_history(Height(9));
+}

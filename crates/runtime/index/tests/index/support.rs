@@ -57,7 +57,7 @@ impl Node {
     }
 
     /// Waits until the history has the chain's height. Unlike a query, it holds no version of the
-    /// store, which would keep an expired partition on the disk and make a restart serve it again.
+    /// store, which would keep an expired partition on the disk.
     pub fn wait_for_history(&self) {
         self.wait_until(|| self.index.get_history_height() == Some(self.chain.get_height()));
     }

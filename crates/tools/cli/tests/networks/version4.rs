@@ -1,11 +1,13 @@
 //! Opens what the release of protocol version 4 stored in `fixtures/version-4`.
 
+use std::cmp::Reverse;
 use std::fs;
 use std::ops::Range;
 
 use dervanta_devnet::testing::find_events;
 use dervanta_types::Height;
-use serde_json::Value;
+use dervanta_types::marketplace::PrizeEntry;
+use serde_json::{Value, json};
 
 use crate::stored_answers::{compare_recorded_answers, read_answers};
 use crate::stored_devnet::StoredDevnet;
@@ -29,7 +31,43 @@ fn read_answers_with_expiries(chain: &StoredDevnet) -> Vec<Value> {
     }
     // The release's answers for the oldest receipts had that limit too.
     answers.retain(|answer| answer["body"]["results"][0]["status"] != "unknown");
+    add_play_prizes(&mut answers);
     answers
+}
+
+/// Adds to each recorded history what the release omitted: the prizes in its account's recorded plays.
+fn add_play_prizes(answers: &mut [Value]) {
+    let mut prize_count = 0;
+    for answer in answers.to_vec() {
+        let path = answer["path"].as_str().unwrap();
+        let Some(prefix) = path.strip_suffix("/plays").filter(|path| path.contains("accounts"))
+        else {
+            continue;
+        };
+        let history = answers.iter_mut().find(|other| other["path"] == format!("{prefix}/history"));
+        let entries = history.unwrap()["body"]["entries"].as_array_mut().unwrap();
+        for purchase in answer["body"]["entries"].as_array().unwrap() {
+            let height = purchase["height"].as_u64().unwrap() + 1;
+            let play = json!({
+                "table": purchase["table"], "height": height - 1, "play_index": purchase["play_index"]
+            });
+            for (ticket, result) in purchase["results"].as_array().unwrap().iter().enumerate().rev()
+            {
+                if !result["prize"].is_null() {
+                    entries.push(json!({
+                        "kind": "prize", "height": height, "draw": PrizeEntry::NO_DRAW,
+                        "ticket": ticket, "prize": result["prize"], "play": play,
+                    }));
+                    prize_count += 1;
+                }
+            }
+        }
+        // A block settles its draws, then its plays, and then executes its transactions.
+        entries.sort_by_key(|entry| {
+            Reverse((entry["height"].as_u64(), entry["kind"] != "prize", entry["play"].is_object()))
+        });
+    }
+    assert!(prize_count > 0);
 }
 
 fn check_market(chain: &StoredDevnet) {

@@ -1,0 +1,15 @@
+# Histories omitted some sales, and the prizes of plays
+
+Three models testing the market sold an item for 0 units of an asset, and found no entry in the seller's history. No history had a play's prize.
+
+**Cause.** A sale was filed under its seller only through the credit, and the ledger records no credit of 0 units. Plays were stored only in their own lists.
+
+**Fix.** A transaction is filed under both owners of every ownership change in its trace. Each prize of a play is an entry of the kind `prize`. When a node opens an older partition, it derives both from that partition's trades and plays, so a pruning node needs no block.
+
+**Rejected.** A new `kind` would be cleaner, but the released Rust client then fails on the whole page. It also requires `draw`, which therefore holds an ID that no draw has. Merging the list of plays into each page would scan any number of losing plays.
+
+**Tests.** `histories_have_every_change_of_an_owner_and_every_prize_of_a_play`, `completes_an_older_history_without_its_blocks`.
+
+**Cost.** Two keys for each prize of a play, and one for each block. The first start reads all trades and plays, and serves no history meanwhile. Released clients show such a prize with the draw 9007199254740991.
+
+**Limit.** The return of an unsold prize to its creator is in no history. A draw's is implied by its `draw` event.
