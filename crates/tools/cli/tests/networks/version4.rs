@@ -38,7 +38,8 @@ fn read_answers_with_expiries(chain: &StoredDevnet) -> Vec<Value> {
 /// Adds to each recorded history what the release omitted: the prizes in its account's recorded plays.
 fn add_play_prizes(answers: &mut [Value]) {
     let mut prize_count = 0;
-    for answer in answers.to_vec() {
+    let recorded_answers = answers.to_vec();
+    for answer in &recorded_answers {
         let path = answer["path"].as_str().unwrap();
         let Some(prefix) = path.strip_suffix("/plays").filter(|path| path.contains("accounts"))
         else {
