@@ -213,6 +213,10 @@ async fn salvages_the_true_records_behind_a_destroyed_header_without_a_peer() {
     let missing_heights =
         missing_heights.map(|heights| Vec::from_iter(heights.into_iter().flatten()));
     assert_eq!(Vec::from_iter(missing_heights), [vec![33, 40], vec![33], vec![33]]);
+    // Only the missing block 40 has the certificate of block 39.
+    node.certify_state();
+    assert_eq!(node.api.get_refusal("/v1/blocks/39/body").await, (503, Unavailable));
+    node.api.get_json::<api::BlockResponse>("/v1/blocks/39").await;
     archive.assert_complete_after_repair(node, "after the salvage").await;
 }
 

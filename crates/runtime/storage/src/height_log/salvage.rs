@@ -83,15 +83,18 @@ impl HeightLog {
         Ok(())
     }
 
-    /// Reads the damaged heights of a segment, and returns whether any stays damaged. The segment
-    /// stays suspect only after a further read error.
+    /// Reads the damaged heights of a segment, and returns whether a search may find any of them. The
+    /// segment stays suspect only after a further read error.
     fn repeat_failed_reads(&self, first_height: u64) -> bool {
         let heights = compute_height_range(first_height).filter(|&height| self.is_damaged(height));
         let errors = Vec::from_iter(heights.filter_map(|height| self.read(height).err()));
         if errors.iter().all(StorageError::is_corruption) {
             self.suspect_segments.lock().remove(&first_height);
         }
-        !errors.is_empty()
+        // Any client's read of a lost height makes a segment suspect, and must not cost a search.
+        let is_complete =
+            || self.load_segment(self.index.read(), first_height)?.check_is_complete();
+        !errors.is_empty() && !is_complete().unwrap_or(false)
     }
 
     /// Removes `file` if the log durably has `kept_heights`, the only ones that it may hold.
