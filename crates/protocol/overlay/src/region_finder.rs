@@ -29,6 +29,10 @@ const MAX_SURVEY_COUNT: u32 = 4;
 /// Survey `k + 1` follows this to the power of `k` epochs after survey `k`.
 const SURVEY_INTERVAL_FACTOR: u32 = 8;
 
+/// A survey that finds no near validator may have met a slow link, and so does not count. The next
+/// follows after one epoch, and after twice as many each time, up to 2 to the power of this.
+const MAX_REPEAT_EXPONENT: u32 = 9;
+
 /// What a node should declare.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum RegionChoice {
@@ -94,6 +98,8 @@ pub struct RegionFinder {
     local_id: ValidatorId,
     survey: Option<Survey>,
     survey_count: u32,
+    /// Number of consecutive surveys that have found no near validator.
+    repeat_count: u32,
     next_survey_time: Duration,
     choice: Option<RegionChoice>,
 }
@@ -101,8 +107,8 @@ pub struct RegionFinder {
 impl RegionFinder {
     /// Returns a finder whose first survey is due.
     pub fn new(chain_id: ChainId, local_id: ValidatorId) -> Self {
-        let (survey, survey_count, next_survey_time, choice) = Default::default();
-        Self { chain_id, local_id, survey, survey_count, next_survey_time, choice }
+        let (survey, survey_count, repeat_count, next_survey_time, choice) = Default::default();
+        Self { chain_id, local_id, survey, survey_count, repeat_count, next_survey_time, choice }
     }
 
     /// Returns the declaration that the chain lacks.
@@ -174,10 +180,17 @@ impl RegionFinder {
         } else if let Some(agreed_region) = agreed_region.filter(|&other| other != region) {
             self.choice = Some(RegionChoice::Join(agreed_region));
             false
-        } else if region != Region::UNDECLARED
-            || survey.round_trips.values().flatten().all(|&time| time <= MAX_NEAR_ROUND_TRIP)
-        {
+        } else if survey.round_trips.values().flatten().all(|&time| time <= MAX_NEAR_ROUND_TRIP) {
             // A network in one location needs no regions.
+            let undeclared_count = references
+                .iter()
+                .filter(|&&id| find_declared_region(id, context).is_none())
+                .count();
+            let is_outlier =
+                region != Region::UNDECLARED && 2 * undeclared_count > references.len();
+            self.choice = is_outlier.then_some(RegionChoice::Join(Region::UNDECLARED));
+            !is_outlier
+        } else if region != Region::UNDECLARED {
             true
         } else {
             // A reference without a region has one timeout, so no later one can preempt it.
@@ -198,11 +211,18 @@ impl RegionFinder {
             is_due && self.choice.is_none()
         };
         if is_finished {
-            let epoch_count = SURVEY_INTERVAL_FACTOR.pow(self.survey_count);
+            let is_repeated =
+                survey.landmarks.len() > 1 && references.iter().all(|&id| id == self.local_id);
+            let epoch_count = match is_repeated {
+                true => 1 << self.repeat_count.min(MAX_REPEAT_EXPONENT),
+                false => SURVEY_INTERVAL_FACTOR.pow(self.survey_count),
+            };
+            self.repeat_count = if is_repeated { self.repeat_count + 1 } else { 0 };
+            self.survey_count += u32::from(!is_repeated);
             let epoch_ms = parameters.round_interval_ms.saturating_mul(parameters.epoch_length);
             let interval = Duration::from_millis(epoch_ms).saturating_mul(epoch_count);
             self.next_survey_time = now.saturating_add(interval);
-            (self.survey, self.choice, self.survey_count) = (None, None, self.survey_count + 1);
+            (self.survey, self.choice) = (None, None);
         }
     }
 }

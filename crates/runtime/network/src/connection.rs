@@ -64,6 +64,8 @@ pub(crate) struct Connection {
     liveness: Liveness,
     meter: LinkMeter,
     is_pong_due: bool,
+    /// When the node last sent a frame that restarts the peer's idle timeout.
+    last_sent_at: Instant,
     /// Receives the round trip of the ping in flight.
     pong_sender: Option<oneshot::Sender<Duration>>,
     closing_since: Option<Instant>,
@@ -96,6 +98,7 @@ impl Connection {
             liveness: Liveness::new(now),
             meter: LinkMeter::new(now),
             is_pong_due: false,
+            last_sent_at: now,
             pong_sender: None,
             closing_since: None,
             is_read_closed: false,
@@ -107,6 +110,12 @@ impl Connection {
             is_dial_requested: false,
             last_used_at: now,
         }
+    }
+
+    /// Restarts the idle timeout, and sends a ping if half of the peer's may have passed.
+    pub fn keep_open(&mut self, now: Instant) {
+        (self.last_used_at, self.is_measurement_only) = (now, false);
+        self.liveness.is_ping_due |= now >= self.last_sent_at + self.shared.timeouts.idle / 2;
     }
 
     pub fn start_closing(&mut self, now: Instant) {
@@ -293,6 +302,7 @@ impl Connection {
             }
             if priority == Priority::Control && take(&mut self.liveness.is_ping_due) {
                 self.round_trip.record_ping(now);
+                self.last_sent_at = now;
                 return Some(Frame::Ping(Ping::default()));
             }
             if priority == Priority::Control && take(&mut self.is_pong_due) {
@@ -327,7 +337,7 @@ impl Connection {
             }
             self.shared.counters.messages_sent.add(fragment.is_last().into());
             self.liveness.record_send(now);
-            self.last_used_at = now;
+            (self.last_used_at, self.last_sent_at) = (now, now);
             Some(Frame::Fragment(fragment))
         };
         let Some(emulator) = &self.shared.emulator else {

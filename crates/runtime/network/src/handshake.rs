@@ -25,20 +25,21 @@ const KEY_BYTES: usize = 32;
 const RESPONSE_BYTES: usize = KEY_BYTES + size_of::<Payload>() + TAG_BYTES;
 const REQUEST_BYTES: usize = RESPONSE_BYTES + KEY_BYTES + TAG_BYTES;
 
-/// Connects to `peer`, and sends the first message of the handshake.
+/// Connects to `peer`, and sends the first message of the handshake. Only a first attempt takes the
+/// cached addresses of its name.
 async fn send_request(
     shared: &Arc<Shared>,
     id: PeerId,
     peer: &Peer,
-    failure_count: usize,
+    is_first_attempt: bool,
 ) -> Result<(TcpStream, HandshakeState), ConnectionError> {
     if let Some(emulator) = &shared.emulator {
         tokio::time::sleep(emulator.sample_handshake_delay(id)).await;
     }
     shared.wait_until_unblocked(id).await;
-    let mut addresses = resolve_peer(shared, peer).await?;
+    let mut addresses = resolve_peer(shared, peer, is_first_attempt).await?;
     // An address can also accept the connection and fail the handshake.
-    if failure_count > 0 {
+    if !is_first_attempt {
         addresses.shuffle(&mut rand::rng());
     }
     let mut socket = connect_socket(addresses).await?;
@@ -58,7 +59,7 @@ pub(crate) async fn dial_back(shared: &Arc<Shared>, id: PeerId) -> Result<(), Co
     apply_timeout(shared, async {
         let peer = shared.address_book.read().get_peer(id).cloned();
         let peer = peer.ok_or(ConnectionError::UnknownPeer(id))?;
-        let (mut socket, _) = send_request(shared, id, &peer, 0).await?;
+        let (mut socket, _) = send_request(shared, id, &peer, false).await?;
         socket.read_exact(&mut [0; RESPONSE_BYTES]).await?;
         Ok(())
     })
@@ -73,7 +74,7 @@ pub(crate) async fn dial_peer(
     apply_timeout(shared, async {
         let peer = shared.address_book.read().get_dial_target(id, failure_count).cloned();
         let peer = peer.ok_or(ConnectionError::UnknownPeer(id))?;
-        let (mut socket, mut noise) = send_request(shared, id, &peer, failure_count).await?;
+        let (mut socket, mut noise) = send_request(shared, id, &peer, failure_count == 0).await?;
         let start_time = Instant::now();
         let mut response = [0; RESPONSE_BYTES];
         socket.read_exact(&mut response).await?;

@@ -92,10 +92,12 @@ impl Link {
         guard.waker.get_or_insert_with(|| context.waker().clone());
         guard.ping_requests.retain(|request| !request.sender.is_closed());
         guard.banned_until.take_if(|time| *time <= now);
-        if let Some(active) = &mut self.active
-            && (take(&mut guard.is_requested) || guard.queue.get_message_count() > 0)
-        {
-            (active.last_used_at, active.is_measurement_only) = (now, false);
+        if let Some(active) = &mut self.active {
+            if take(&mut guard.is_requested) {
+                active.keep_open(now);
+            } else if guard.queue.get_message_count() > 0 {
+                (active.last_used_at, active.is_measurement_only) = (now, false);
+            }
         }
         let Inbox { is_persistent, is_blocked, banned_until, .. } = *guard;
         let (is_reset, sessions) = (take(&mut guard.is_reset), take(&mut guard.sessions));

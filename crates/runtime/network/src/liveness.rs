@@ -1,7 +1,8 @@
 //! Keepalive and failure detection for one connection.
 //!
 //! A connection is pinged only if it is persistent or has sent a message since it last received
-//! anything. An unused non-persistent connection therefore causes no traffic.
+//! anything. An unused non-persistent connection therefore causes no traffic, unless
+//! `Network::prepare_links` keeps it open.
 
 use tokio::time::Instant;
 

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -15,6 +15,8 @@ use tracing::debug;
 
 /// Time after which a caller uses the previous result of a name, if there is one.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Time for which [`NameLookups::resolve_cached_name`] starts no further lookup of a name.
+const RESULT_LIFETIME: Duration = Duration::from_secs(300);
 const THREAD_STACK_BYTES: usize = 512 << 10;
 
 /// Resolves `HOST:PORT`, and blocks meanwhile.
@@ -24,10 +26,16 @@ pub(crate) fn query_system_resolver(name: &str) -> io::Result<Vec<SocketAddr>> {
     Ok(name.to_socket_addrs()?.collect())
 }
 
+/// The newest lookup of one name.
+struct Lookup {
+    start_time: Instant,
+    /// The last successful result. The channel is open while the lookup is in progress.
+    receiver: watch::Receiver<Vec<SocketAddr>>,
+}
+
 pub(crate) struct NameLookups {
     lookup_function: LookupFunction,
-    /// The last successful result of each name. The channel is open while a lookup is in progress.
-    results: Mutex<HashMap<String, watch::Receiver<Vec<SocketAddr>>>>,
+    results: Mutex<HashMap<String, Lookup>>,
 }
 
 impl NameLookups {
@@ -48,6 +56,21 @@ impl NameLookups {
         receiver.borrow().clone()
     }
 
+    /// Like [`Self::resolve_name`], but returns the previous addresses at once if there are any. It
+    /// refreshes old ones in the background.
+    pub async fn resolve_cached_name(&self, name: &str) -> Vec<SocketAddr> {
+        let read_lookup = |lookup: &Lookup| (lookup.start_time, lookup.receiver.borrow().clone());
+        let result = self.results.lock().get(name).map(read_lookup);
+        let Some((start_time, addresses)) = result.filter(|(_, addresses)| !addresses.is_empty())
+        else {
+            return self.resolve_name(name).await;
+        };
+        if start_time.elapsed() >= RESULT_LIFETIME {
+            self.join_lookup(name);
+        }
+        addresses
+    }
+
     /// Removes the results of all names except `names`.
     pub fn retain_names(&self, names: &HashSet<&str>) {
         self.results.lock().retain(|name, _| names.contains(name.as_str()));
@@ -56,13 +79,14 @@ impl NameLookups {
     /// Returns the channel of the lookup of `name`, which it starts unless one is in progress.
     fn join_lookup(&self, name: &str) -> watch::Receiver<Vec<SocketAddr>> {
         let mut results = self.results.lock();
-        let previous_addresses = match results.get(name) {
+        let previous_addresses = match results.get(name).map(|lookup| &lookup.receiver) {
             Some(receiver) if receiver.has_changed().is_ok() => return receiver.clone(),
             Some(receiver) => receiver.borrow().clone(),
             None => Vec::new(),
         };
         let (sender, receiver) = watch::channel(previous_addresses);
-        results.insert(name.to_owned(), receiver.clone());
+        let lookup = Lookup { start_time: Instant::now(), receiver: receiver.clone() };
+        results.insert(name.to_owned(), lookup);
         drop(results);
 
         let (lookup_function, owned_name) = (self.lookup_function, name.to_owned());
@@ -116,6 +140,20 @@ pub(crate) mod tests {
         runtime.shutdown_background();
         assert_eq!(addresses, Ok(query_mock_resolver("correct:1").unwrap()));
         assert!(LOOKUP_COUNT.load(SeqCst) <= 21);
+    }
+
+    #[tokio::test]
+    async fn repeats_a_recent_lookup_only_for_a_caller_that_refuses_the_cache() {
+        static LOOKUP_COUNT: AtomicUsize = AtomicUsize::new(0);
+        let lookups = NameLookups::new(|_| {
+            Ok(vec![SocketAddr::from(([127, 0, 0, 1], LOOKUP_COUNT.fetch_add(1, SeqCst) as u16))])
+        });
+        for _ in 0..3 {
+            assert_eq!(lookups.resolve_cached_name("a:1").await[0].port(), 0);
+        }
+        assert_eq!(LOOKUP_COUNT.load(SeqCst), 1);
+        while lookups.resolve_name("a:1").await[0].port() == 0 {}
+        assert_ne!(lookups.resolve_cached_name("a:1").await[0].port(), 0);
     }
 
     #[tokio::test]

@@ -105,12 +105,14 @@ pub(crate) async fn monitor_uplink(shared: &Arc<Shared>) -> ! {
     let mut burst_time = Instant::now();
     loop {
         sleep(POLL_INTERVAL).await;
+        let has_peers = shared.counters.take_snapshot().connection_count > 0;
+        shared.uplink.lock().poll_expiry(Instant::now(), has_peers);
         let interval = shared.uplink.lock().get_burst_interval(Instant::now());
         if shared.emulator.is_none()
             && interval.is_some_and(|interval| burst_time.elapsed() >= interval)
             && let Some(burst_rate) = measure_burst_rate(shared).await
         {
-            shared.uplink.lock().add_burst(burst_rate);
+            shared.uplink.lock().add_burst(Instant::now(), burst_rate);
             burst_time = Instant::now();
         }
     }

@@ -28,8 +28,12 @@ const MAX_SAMPLE_LIFETIME: Duration = Duration::from_secs(300);
 pub(crate) async fn resolve_peer(
     shared: &Arc<Shared>,
     peer: &Peer,
+    may_use_cache: bool,
 ) -> Result<Vec<SocketAddr>, ConnectionError> {
-    let mut addresses = shared.name_lookups.resolve_name(&peer.address).await;
+    let mut addresses = match may_use_cache {
+        true => shared.name_lookups.resolve_cached_name(&peer.address).await,
+        false => shared.name_lookups.resolve_name(&peer.address).await,
+    };
     if addresses.is_empty() {
         return Err(ConnectionError::UnresolvedName(peer.address.clone()));
     }

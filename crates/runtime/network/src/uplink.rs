@@ -32,6 +32,12 @@ const MAX_BURST_COUNT: usize = 8;
 const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(64);
 /// Clients are limited for this time after a fast uplink has had a queue.
 const CONGESTION_TIMEOUT: Duration = Duration::from_secs(30);
+/// An estimate below the default lasts this long after the last sign of congestion. Without roles,
+/// the node sends too little to raise it. The time doubles with each expiry that proves wrong.
+const MIN_ESTIMATE_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_ESTIMATE_LIFETIME: Duration = Duration::from_secs(480);
+/// Exceeds two of the longest intervals between bursts, so a node that can send them relies on those.
+const BURST_LIFETIME: Duration = Duration::from_secs(600);
 /// The part of the uplink for peers and clients together. The rest is for packet headers.
 const PAYLOAD_PERCENT: u64 = 86;
 /// The part that clients keep, so that admitted transactions get their receipts.
@@ -109,6 +115,10 @@ pub(crate) struct UplinkEstimator {
     burst_count: u32,
     /// Whether a burst has shown a high rate, and no saturation has followed.
     is_fast: bool,
+    /// When the default replaces a lower estimate, and the lifetime from which that follows.
+    expiry: (Instant, Duration),
+    /// When the estimate last expired. The default then counts as measured.
+    last_expiry_time: Option<Instant>,
     /// What clients have been sent in the current window.
     pub client_bytes: u64,
     /// The end and the delivered rate of the last window in which the uplink had a queue.
@@ -131,6 +141,8 @@ impl UplinkEstimator {
             burst_rates: Vec::new(),
             burst_count: 0,
             is_fast: false,
+            expiry: (now + MIN_ESTIMATE_LIFETIME, MIN_ESTIMATE_LIFETIME),
+            last_expiry_time: None,
             client_bytes: 0,
             last_congestion: None,
             peer_reading: (now, 0),
@@ -143,7 +155,33 @@ impl UplinkEstimator {
     }
 
     pub fn is_measured(&self) -> bool {
-        self.is_fast || self.get_bytes_per_second() != DEFAULT_UPLINK_BYTES_PER_SECOND
+        self.is_fast
+            || self.last_expiry_time.is_some()
+            || self.get_bytes_per_second() != DEFAULT_UPLINK_BYTES_PER_SECOND
+    }
+
+    /// Restores the default estimate if nothing has confirmed a lower one for its lifetime. A node
+    /// without peers has no chance to observe its uplink.
+    pub fn poll_expiry(&mut self, now: Instant, has_peers: bool) {
+        if !has_peers {
+            return self.postpone_expiry(now, Duration::ZERO);
+        }
+        let (expiry_time, lifetime) = &mut self.expiry;
+        if now < *expiry_time {
+            return;
+        }
+        if self.bytes_per_second < DEFAULT_UPLINK_BYTES_PER_SECOND {
+            self.bytes_per_second = DEFAULT_UPLINK_BYTES_PER_SECOND;
+            *lifetime = MAX_ESTIMATE_LIFETIME.min(2 * *lifetime);
+            self.last_expiry_time = Some(now);
+        } else if now > *self.last_expiry_time.get_or_insert(now) + MAX_ESTIMATE_LIFETIME {
+            *lifetime = MIN_ESTIMATE_LIFETIME;
+        }
+    }
+
+    fn postpone_expiry(&mut self, now: Instant, min_lifetime: Duration) {
+        let (expiry_time, lifetime) = &mut self.expiry;
+        *expiry_time = (now + min_lifetime.max(*lifetime)).max(*expiry_time);
     }
 
     /// Returns the rate that peers, which have been sent `peer_bytes` in total, leave to clients.
@@ -201,6 +239,9 @@ impl UplinkEstimator {
         if is_congested && delivered_rate > rate / 4 {
             self.last_congestion = Some((self.window_start, delivered_rate));
         }
+        if is_saturated || (is_congested && delivered_rate > rate / 4) {
+            self.postpone_expiry(self.window_start, Duration::ZERO);
+        }
         let used_rate =
             if rate < DEFAULT_UPLINK_BYTES_PER_SECOND { rate / 3 } else { rate * 2 / 3 };
         let has_client_queue = total_bytes > 2 * sent_bytes
@@ -240,8 +281,9 @@ impl UplinkEstimator {
     /// Records the result of [`compute_burst_rate`].
     ///
     /// A busy processor or a slow peer also lowers a result, but not to the same value each time.
-    pub fn add_burst(&mut self, burst_rate: u64) {
+    pub fn add_burst(&mut self, now: Instant, burst_rate: u64) {
         self.burst_count += 1;
+        self.postpone_expiry(now, BURST_LIFETIME);
         if burst_rate >= MAX_BURST_BYTES_PER_SECOND {
             self.bytes_per_second = self.bytes_per_second.max(DEFAULT_UPLINK_BYTES_PER_SECOND);
             (self.burst_rates, self.is_fast) = (Vec::new(), true);
@@ -325,6 +367,40 @@ mod tests {
         assert_eq!(estimator.get_bytes_per_second(), 150 * MBIT);
     }
 
+    /// Returns the seconds without traffic after which the estimate is the default.
+    fn count_seconds_to_expiry(estimator: &mut UplinkEstimator) -> u32 {
+        let mut poll_second = |_: &u32| {
+            estimator.window_start += Duration::from_secs(1);
+            estimator.poll_expiry(estimator.window_start, true);
+            estimator.is_measured() && estimator.get_bytes_per_second() == 100 * MBIT
+        };
+        (1..10_000).find(&mut poll_second).expect("the estimate expires")
+    }
+
+    #[test]
+    fn low_estimate_expires_without_congestion_and_lasts_longer_each_time() {
+        let mut estimator = UplinkEstimator::new(Instant::now());
+        for expected_seconds in [30, 60, 120, 240, 480, 480] {
+            run_windows(&mut estimator, 4, u64::MAX, 5 * MBIT);
+            assert!(estimator.get_bytes_per_second() < 10 * MBIT);
+            let seconds = count_seconds_to_expiry(&mut estimator);
+            assert!(seconds.abs_diff(expected_seconds) <= 1, "{seconds} s");
+        }
+        estimator.window_start += Duration::from_hours(1);
+        estimator.poll_expiry(estimator.window_start, true);
+        assert_eq!(estimator.expiry.1, MIN_ESTIMATE_LIFETIME);
+    }
+
+    #[test]
+    fn default_counts_as_measured_only_after_a_time_with_peers_and_without_bursts() {
+        let mut estimator = UplinkEstimator::new(Instant::now());
+        estimator.window_start += Duration::from_secs(100);
+        estimator.poll_expiry(estimator.window_start, false);
+        assert_eq!(count_seconds_to_expiry(&mut estimator), 30);
+        (0..MIN_BURST_COUNT).for_each(|_| estimator.add_burst(estimator.window_start, 5 * MBIT));
+        assert_eq!(count_seconds_to_expiry(&mut estimator), 600);
+    }
+
     #[test]
     fn ignores_slow_readers_and_the_queue_of_a_burst() {
         let mut estimator = UplinkEstimator::new(Instant::now());
@@ -348,7 +424,7 @@ mod tests {
         let start_time = Instant::now();
         let mut estimator = UplinkEstimator::new(start_time);
         assert_eq!(estimator.compute_spare_rate(start_time, 0), None);
-        (0..MIN_BURST_COUNT).for_each(|_| estimator.add_burst(40 * MBIT));
+        (0..MIN_BURST_COUNT).for_each(|_| estimator.add_burst(estimator.window_start, 40 * MBIT));
         let rates = [(1, 0), (2, 20), (3, 60)].map(|(seconds, peer_mbit)| {
             let now = start_time + Duration::from_secs(seconds);
             estimator.compute_spare_rate(now, peer_mbit * MBIT).unwrap() / MBIT
@@ -360,7 +436,7 @@ mod tests {
     /// `client_rate` to clients. Every link has a queue, but its socket takes what peers are sent.
     fn run_client_load(client_rate: u64, capacity: u64, has_retransmitted: bool) -> Option<u64> {
         let mut estimator = UplinkEstimator::new(Instant::now());
-        estimator.add_burst(100 * MBIT);
+        estimator.add_burst(estimator.window_start, 100 * MBIT);
         let sample = LinkSample {
             sent_bytes: 6 * MBIT / 24,
             is_backlogged: false,
@@ -371,7 +447,7 @@ mod tests {
             estimator.client_bytes = client_rate / 2;
             add_window(&mut estimator, [sample; 12]);
             if estimator.get_burst_interval(estimator.window_start).is_some() {
-                estimator.add_burst(capacity);
+                estimator.add_burst(estimator.window_start, capacity);
             }
         }
         estimator.compute_spare_rate(estimator.window_start, 0)
@@ -399,7 +475,7 @@ mod tests {
         let now = Instant::now();
         let mut estimator = UplinkEstimator::new(now);
         let mut add_bursts = |rates: &[u64]| {
-            rates.iter().for_each(|rate| estimator.add_burst(rate * MBIT));
+            rates.iter().for_each(|rate| estimator.add_burst(estimator.window_start, rate * MBIT));
             (estimator.get_bytes_per_second() / MBIT, estimator.get_burst_interval(now).is_some())
         };
         assert_eq!(add_bursts(&[4, 24, 9, 15, 2]), (100, true));

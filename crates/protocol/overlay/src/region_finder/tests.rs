@@ -220,3 +220,18 @@ fn node_among_validators_of_region_0_joins_no_distant_region() {
     assert_eq!(network.nodes[index].finder.survey_count, 1);
     assert_eq!(network.declarations[index].region, Region::UNDECLARED);
 }
+
+/// A slow link makes every peer look distant, as another site does.
+#[test]
+fn region_that_a_slow_link_has_caused_ends_with_it() {
+    let mut network = Network::new(40, Fault::None, 0, 6);
+    network.nodes.iter_mut().for_each(|node| (node.site, node.is_dialable) = (0, true));
+    network.run_days();
+    let node = &mut network.nodes[0];
+    (node.site, node.finder) = (7, RegionFinder::new(node.finder.chain_id, node.finder.local_id));
+    network.run_days();
+    assert_ne!(network.declarations[0].region, Region::UNDECLARED);
+    network.nodes[0].site = 0;
+    network.run_days();
+    assert_eq!(network.declarations[0].region, Region::UNDECLARED);
+}

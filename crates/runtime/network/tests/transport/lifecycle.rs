@@ -104,6 +104,21 @@ async fn keeps_link_that_is_persistent_at_one_end() {
     peer.wait_for_link_changes(&[true, false]).await;
 }
 
+/// The peer would otherwise close the link after its idle timeout.
+#[tokio::test]
+async fn prepared_link_without_messages_sends_a_ping() {
+    let cluster = Cluster::new(2);
+    let node = Node::start(cluster.create_config(0), SHORT_TIMEOUTS).await;
+    let peer_timeouts = Timeouts { idle: LONG_DURATION, ..Timeouts::default() };
+    let peer = Node::start(cluster.create_config(1), peer_timeouts).await;
+    wait_until(|| {
+        node.network.prepare_links(&[peer.id]);
+        peer.network.get_statistics().bytes_received > 0
+    })
+    .await;
+    assert_eq!(peer.network.get_statistics().messages_received, 0);
+}
+
 #[tokio::test]
 async fn blocked_link_times_out_and_heals() {
     let cluster = Cluster::new(2);
