@@ -162,9 +162,9 @@ impl Aggregator {
             if has_grown {
                 tally.verify_votes(env, validators, vote);
             }
-            let Some(signature) = tally.verified_sum.filter(|_| tally.is_sum_valid) else {
-                continue;
-            };
+            // Every former volunteer would otherwise dial each new volunteer collector.
+            let is_due = tally.is_sum_valid && (has_grown || aggregators.contains(env.local_id));
+            let Some(signature) = tally.verified_sum.filter(|_| is_due) else { continue };
             let interval = env.timing.retry_interval * period;
             let attempt = tally.retry.poll_attempt(&mut env.clock, interval);
             let attempt = attempt.or(has_grown.then(|| tally.retry.get_attempt()));

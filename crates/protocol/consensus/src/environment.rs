@@ -150,6 +150,10 @@ impl Environment {
         self.row_peers.len() + self.column_peers.len()
     }
 
+    pub fn count_connected_neighbours(&self) -> usize {
+        self.filter_connected(self.row_peers.iter().chain(&self.column_peers)).len()
+    }
+
     /// Returns the number of row members, the local one included.
     pub fn count_row_members(&self) -> usize {
         1 + self.row_peers.len()

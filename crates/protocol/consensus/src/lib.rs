@@ -35,6 +35,7 @@ mod shares;
 mod slots;
 mod sources;
 mod subscribers;
+mod suspicion;
 mod ticket;
 mod timing;
 mod volunteers;

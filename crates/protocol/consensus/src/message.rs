@@ -72,6 +72,14 @@ impl Subject {
         let (Self::Beacon(height) | Self::State(height) | Self::Notarization(height, ..)) = self;
         height
     }
+
+    /// Returns the height that selected the group which signs the subject.
+    pub fn get_group_height(self) -> Height {
+        match self {
+            Self::Beacon(height) => height.get_previous().unwrap_or_default(),
+            Self::State(height) | Self::Notarization(height, ..) => height,
+        }
+    }
 }
 
 /// A self-authenticating object that every node needs.

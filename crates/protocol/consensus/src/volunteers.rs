@@ -3,13 +3,14 @@
 //! An attacker can disable any holder of a role that it can predict. A volunteer is unknown until
 //! its offer, and a new set replaces it before an attacker has reacted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use dervanta_overlay::Retry;
 use dervanta_types::{Height, ValidatorId};
 
 use crate::environment::Environment;
+use crate::suspicion::Suspicion;
 use crate::{CollectorOffer, Message, Recipients};
 
 /// Mean number of a group's members whose ticket for one period qualifies. With 30% faulty, one
@@ -24,10 +25,9 @@ struct HeldOffer {
 /// The offers that a node holds, and the timers of its own.
 #[derive(Default)]
 pub(crate) struct Volunteers {
-    /// When the oldest unanswered share or vote of this node was first sent.
-    wait_start_time: Option<Duration>,
-    /// Until then the node suspects the primaries, and volunteers without a further timeout.
-    suspicion_expiry: Duration,
+    suspicion: Suspicion,
+    /// The heights of the groups for which the node has made an offer.
+    offered_heights: BTreeSet<Height>,
     /// By the height that selected the group, and by collector.
     collector_offers: BTreeMap<(Height, ValidatorId), HeldOffer>,
     /// By the height that selected the group.
@@ -40,24 +40,24 @@ pub(crate) struct Volunteers {
 impl Volunteers {
     /// Records since when a share or vote is unanswered, and starts the suspicion at its timeout.
     pub fn record_wait(&mut self, env: &mut Environment, start_time: Option<Duration>) {
-        self.wait_start_time = start_time;
-        if start_time.is_some_and(|time| env.clock.has_reached(time + env.timing.volunteer_period))
-        {
-            self.suspicion_expiry = env.clock.get_time() + env.timing.suspicion_duration;
-        }
+        let has_offers = !self.collector_offers.is_empty() || !self.aggregator_expiries.is_empty();
+        self.suspicion.record_wait(&mut env.clock, &env.timing, start_time, has_offers);
     }
 
     pub fn suspects_primaries(&self, env: &Environment) -> bool {
-        env.clock.get_time() < self.suspicion_expiry
+        self.suspicion.is_active(env.clock.get_time())
     }
 
     /// Returns whether correct nodes may have volunteered. Their timers can be ahead of the local one.
     pub fn expects_volunteers(&self, env: &Environment) -> bool {
-        self.suspects_primaries(env) || self.has_waited(env, env.timing.volunteer_period / 2)
+        self.suspects_primaries(env)
+            || self.suspicion.has_waited(env.clock.get_time(), env.timing.volunteer_period / 2)
     }
 
-    fn has_waited(&self, env: &Environment, duration: Duration) -> bool {
-        self.wait_start_time.is_some_and(|time| env.clock.get_time() >= time + duration)
+    /// Returns whether the node has offered to collect for the group of `group_height`. It does so
+    /// beyond the offer's lifetime, since the dials of its senders can take that long.
+    pub fn has_offered(&self, group_height: Height) -> bool {
+        self.offered_heights.contains(&group_height)
     }
 
     /// Returns whether the node draws a ticket for the group of `group_height` now.
@@ -79,7 +79,8 @@ impl Volunteers {
         {
             return;
         }
-        let is_overdue = self.has_waited(env, period);
+        let timeout = self.suspicion.get_timeout(&env.timing);
+        let is_overdue = self.suspicion.has_waited(env.clock.get_time(), timeout);
         let is_missing =
             |id: &&ValidatorId| is_overdue || !self.aggregator_expiries.contains_key(id);
         let missing_count = primary_ids.iter().filter(is_missing).count() as u64;
@@ -104,6 +105,8 @@ impl Volunteers {
         let expiry = env.clock.get_time() + env.timing.offer_lifetime;
         let held = HeldOffer { period: offer.period, expiry };
         self.collector_offers.insert((offer.group_height, offer.collector), held);
+        self.offered_heights
+            .extend((offer.collector == env.local_id).then_some(offer.group_height));
     }
 
     /// Drops the expired offers, and the timers of groups that `height` does not need.
@@ -111,6 +114,7 @@ impl Volunteers {
         self.collector_offers.retain(|_, held| now < held.expiry);
         self.aggregator_expiries.retain(|_, expiry| now < *expiry);
         self.collector_draws.retain(|group_height, _| group_height.get_next() >= height);
+        self.offered_heights.retain(|group_height| group_height.get_next() >= height);
     }
 
     /// Returns the volunteers in the group of `group_height`.

@@ -18,6 +18,9 @@ const MAX_CERTIFICATES_PER_ANSWER: usize = 128;
 /// During a stall, one status in this many goes to any validator and to a seed, so that a node
 /// whose neighbours are all faulty, cut off or gone still learns what the others know.
 const DISTANT_STATUS_PERIOD: usize = 8;
+/// All validators may have one seed. Of those that reach most of their neighbours, only about this
+/// many send to a seed in each such period.
+const SEED_SENDER_COUNT: usize = 100;
 
 impl Replica {
     /// Returns the node's position in the protocol.
@@ -47,7 +50,14 @@ impl Replica {
         let is_stalled = env.clock.get_time() > self.round.start_time + env.timing.stall_timeout;
         let peers = if is_stalled && attempt % DISTANT_STATUS_PERIOD == 0 {
             let validators = self.round.context.validators.get_ids();
-            [validators, &self.overlay.seeds].map(|peers| env.sample_peers(peers, 1)).concat()
+            let mut peers = env.sample_peers(validators, 1);
+            if validators.len() <= SEED_SENDER_COUNT
+                || 2 * env.count_connected_neighbours() <= env.count_neighbours()
+                || env.sampler.sample_below(validators.len() as u64) < SEED_SENDER_COUNT as u64
+            {
+                peers.extend(env.sample_peers(&self.overlay.seeds, 1));
+            }
+            peers
         } else if let Some(peer) = env.find_repair_peer().filter(|_| attempt % 2 == 1) {
             vec![peer]
         } else {

@@ -106,7 +106,8 @@ impl Replica {
     ) {
         let Some((roles, _)) = self.round.find_open_subject(&self.env, subject) else { return };
         if let Some(member_index) = roles.get_member_index(peer)
-            && roles.collectors.contains(self.env.local_id)
+            && (roles.collectors.contains(self.env.local_id)
+                || self.volunteers.has_offered(subject.get_group_height()))
         {
             self.round.share_collector.add_share(subject, peer, member_index, share);
             self.start_combining(subject);

@@ -153,7 +153,8 @@ impl Replica {
         let Round { collector, context, selection, height, .. } = &mut self.round;
         let (env, validators) = (&mut self.env, &context.validators);
         if let Some(Selection { vote_roles, .. }) = selection
-            && vote_roles.collectors.contains(env.local_id)
+            && (vote_roles.collectors.contains(env.local_id)
+                || self.volunteers.has_offered(*height))
             && is_vote_needed(self.safety.get_height(*height), &vote)
             && let Some(class) = vote_roles.classify_sender(validators, peer)
             && (class != SenderClass::Unselected || self.volunteers.expects_volunteers(env))

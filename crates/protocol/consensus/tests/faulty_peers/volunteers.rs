@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::{
-    Action, Artifact, CollectorOffer, Input, Message, Recipients, Route, TicketRole,
+    Action, Artifact, CollectorOffer, Input, Message, Overlay, Recipients, Route, TicketRole,
 };
 use dervanta_test_keys::get_pairing_count;
 use dervanta_types::{BlockId, Certificate, Height, ValidatorId, View, VoteKind};
@@ -190,4 +190,45 @@ fn forged_certificates_of_distant_validators_share_a_budget() {
     assert_eq!(get_pairing_count() - initial_count, 33);
     host.deliver_message(list_row_peers(local_id)[0], create_message(certificate));
     assert_eq!(host.get_status().view, View(1));
+}
+
+#[test]
+fn former_volunteer_aggregator_sends_no_sum_to_a_new_collector() {
+    let local_id = find_plain_voter();
+    let mut host = start_voter(local_id);
+    let is_sum = |message: &Message| matches!(message, Message::RowAggregate { .. });
+    let (mut was_volunteer, mut silent_step_count) = (false, 0);
+    // Its own draws make it a volunteer now and then, and each offer lasts for 20 steps.
+    for _ in 0..600 {
+        let messages = host.poll_messages(Duration::from_millis(100), |_| true);
+        let has_offered = messages.iter().any(|(_, held)| *held == Message::AggregatorOffer);
+        silent_step_count = if has_offered { 0 } else { silent_step_count + 1 };
+        let has_sum = messages.iter().any(|(_, message)| is_sum(message));
+        assert!(!has_sum || silent_step_count <= 20, "{silent_step_count} steps after its offer");
+        was_volunteer |= has_sum;
+    }
+    assert!(was_volunteer);
+}
+
+#[test]
+fn stalled_validator_rarely_sends_to_a_seed_while_its_neighbours_are_connected() {
+    let (local_id, seed) = (find_plain_voter(), ValidatorId(VALIDATOR_COUNT + 1));
+    let mut host = Host::new(local_id);
+    host.deliver_input(Input::OverlayChanged(Overlay {
+        local_id,
+        needs_fence: true,
+        seeds: vec![seed],
+        next_validators: list_validators().into(),
+    }));
+    let count_seed_statuses = |host: &mut Host| {
+        let is_status = |message: &Message| matches!(message, Message::Status(_));
+        let recipients = (0..800).flat_map(|_| list_recipients(host, 250, is_status));
+        recipients.filter(|&peer| peer == seed).count()
+    };
+    let count = count_seed_statuses(&mut host);
+    assert!((1..20).contains(&count), "{count} statuses");
+    for peer in list_validators() {
+        host.deliver_input(Input::LinkChanged { peer, is_connected: false });
+    }
+    assert_eq!(count_seed_statuses(&mut host), 100);
 }

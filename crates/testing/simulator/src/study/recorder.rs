@@ -89,7 +89,7 @@ impl Recorder {
                 let size_bytes = get_encoded_size(message) as u64;
                 self.max_share_bytes = self.max_share_bytes.max(size_bytes);
                 for recipient in recipients {
-                    let link = (get_group_height(*subject), index, recipient.to_index());
+                    let link = (subject.get_group_height(), index, recipient.to_index());
                     *self.share_bytes.entry(link).or_default() += size_bytes;
                 }
                 if self.seen_signatures.contains(&(index, *subject)) {
@@ -117,13 +117,5 @@ impl Recorder {
             | Artifact::NotarizedCertificate(..) => return,
         };
         self.seen_signatures.insert((index, subject));
-    }
-}
-
-/// Returns the height that selected the group which signs `subject`.
-pub fn get_group_height(subject: Subject) -> Height {
-    match subject {
-        Subject::Beacon(height) => Height(height.0 - 1),
-        Subject::State(height) | Subject::Notarization(height, ..) => height,
     }
 }
