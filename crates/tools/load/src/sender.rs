@@ -8,6 +8,7 @@ use dervanta_devnet::process::raise_open_file_limit;
 use dervanta_history::{Rejections, TransactionRecord, TransactionTags};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Cosigner, Height, MAX_EXPIRY_DISTANCE};
+use futures::future::OptionFuture;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -28,6 +29,8 @@ const DESCRIPTORS_PER_PLAYER: u64 = 6;
 /// The part of the open file limit that new players may use. The rest is for the shared client,
 /// the monitor, the replay and floods.
 const PLAYER_DESCRIPTOR_PERCENT: u64 = 75;
+/// The part for the first connections of diverted batches. In a stall, further ones wait.
+const DIVERTED_DESCRIPTOR_PERCENT: u64 = 10;
 
 /// A request with all that is needed to sign it.
 pub(crate) struct ScheduledRequest {
@@ -84,6 +87,10 @@ pub struct Sender<'a> {
     batches: JoinSet<()>,
     /// One for each further new player that the open file limit allows.
     player_permits: Arc<Semaphore>,
+    /// Sends the batches without such a permit. It keeps no idle connection, of which it would
+    /// otherwise have one to every node.
+    diversion_client: Client,
+    diversion_permits: Arc<Semaphore>,
     /// Present if the players are new.
     endpoint_list: Option<EndpointList>,
 }
@@ -97,8 +104,9 @@ impl<'a> Sender<'a> {
         api_urls: Vec<String>,
         records: Arc<RecordLog>,
     ) -> Self {
-        let descriptor_count = raise_open_file_limit() * PLAYER_DESCRIPTOR_PERCENT / 100;
-        let player_count = (descriptor_count / DESCRIPTORS_PER_PLAYER) as usize;
+        let file_limit = raise_open_file_limit();
+        let player_count = file_limit * PLAYER_DESCRIPTOR_PERCENT / 100 / DESCRIPTORS_PER_PLAYER;
+        let diverted_count = (file_limit * DIVERTED_DESCRIPTOR_PERCENT).div_ceil(100);
         Self {
             view,
             client,
@@ -110,7 +118,9 @@ impl<'a> Sender<'a> {
             endpoint_list: players
                 .new_players
                 .then(|| EndpointList::start_updates(client, api_urls)),
-            player_permits: Arc::new(Semaphore::new(player_count)),
+            player_permits: Arc::new(Semaphore::new(player_count as usize)),
+            diversion_client: client.clone().reset_endpoints(),
+            diversion_permits: Arc::new(Semaphore::new(diverted_count as usize)),
         }
     }
 
@@ -181,10 +191,13 @@ impl<'a> Sender<'a> {
         let first_index = self.records.append_records(new_records);
 
         let endpoint_list = self.endpoint_list.as_ref().filter(|_| permit.is_some());
-        let client = endpoint_list.map_or_else(|| self.client.clone(), EndpointList::get_client);
+        let shared_client = if is_diverted { &self.diversion_client } else { self.client };
+        let client = endpoint_list.map_or_else(|| shared_client.clone(), EndpointList::get_client);
+        let diversion = is_diverted.then(|| self.diversion_permits.clone().acquire_owned());
         let (records, keys) = (self.records.clone(), self.keys.clone());
         self.batches.spawn(async move {
             let client = if permit.is_some() { client.reset_endpoints() } else { client };
+            let _diversion_permit = OptionFuture::from(diversion).await;
             let transactions: Vec<_> = (bodies.into_iter())
                 .map(|(body, seed, cosigner_seeds)| {
                     let mut transaction = body.sign(&chain_id, &keys.get_key(&seed));

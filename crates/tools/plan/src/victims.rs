@@ -16,7 +16,9 @@ const MAX_VICTIM_COUNT: usize = 100;
 const REACTION_TIME_MS: u64 = 2000;
 /// Number of nodes that are asked for the roles at once.
 const SOURCE_COUNT: usize = 3;
-const SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
+const SOURCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The sources change after this many polls without a new view, since they may lag or hang.
+const MAX_STALE_POLL_COUNT: usize = 10;
 
 /// The current and the coming victims, each list with the Unix time in milliseconds of its start.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,13 +47,15 @@ pub struct VictimSelector {
     /// Nodes with another fault. They are no victims, and count toward the tolerated 30%.
     faulty_nodes: BTreeSet<usize>,
     newest_view: (Height, View),
+    /// Number of polls that have found no new view. A failed one counts as many.
+    stale_poll_count: usize,
     schedule: VictimSchedule,
 }
 
 impl VictimSelector {
     pub(crate) fn new(roles: Vec<Role>, node_count: usize, faulty_nodes: BTreeSet<usize>) -> Self {
-        let (newest_view, schedule) = Default::default();
-        Self { roles, node_count, faulty_nodes, newest_view, schedule }
+        let (newest_view, stale_poll_count, schedule) = Default::default();
+        Self { roles, node_count, faulty_nodes, newest_view, stale_poll_count, schedule }
     }
 
     /// Returns the choices so far.
@@ -62,22 +66,34 @@ impl VictimSelector {
     /// Reads the roles from whichever of a few running nodes answers first, and chooses victims if
     /// they are new. `clients` has one entry for each node.
     pub async fn poll_roles(&mut self, clients: &[NodeClient], time_ms: u64) {
-        let excluded_nodes = &self.faulty_nodes | &self.schedule.get_victims(time_ms);
-        let sources = (0..self.node_count).filter(|index| !excluded_nodes.contains(index));
-        let requests = Vec::from_iter(sources.take(SOURCE_COUNT).map(|index| {
+        let requests = Vec::from_iter(self.list_sources(time_ms).into_iter().map(|index| {
             let client = clients[index].clone().with_timeout(SOURCE_TIMEOUT);
             Box::pin(async move { client.get_roles().await })
         }));
-        if !requests.is_empty()
-            && let Ok((response, _)) = select_ok(requests).await
-        {
-            self.choose_victims(&response);
+        if requests.is_empty() {
+            return;
         }
+        match select_ok(requests).await {
+            Ok((response, _)) => self.choose_victims(&response),
+            Err(_) => self.stale_poll_count += MAX_STALE_POLL_COUNT,
+        }
+    }
+
+    /// Returns running nodes that are far apart, and so on different hosts.
+    fn list_sources(&self, time_ms: u64) -> BTreeSet<usize> {
+        let excluded_nodes = &self.faulty_nodes | &self.schedule.get_victims(time_ms);
+        let nodes = Vec::from_iter((0..self.node_count).filter(|i| !excluded_nodes.contains(i)));
+        let offset = self.stale_poll_count / MAX_STALE_POLL_COUNT * (1 + nodes.len() / 100);
+        let get_source = |number: usize| {
+            Some(nodes[(offset + number * nodes.len() / SOURCE_COUNT).checked_rem(nodes.len())?])
+        };
+        (0..SOURCE_COUNT).filter_map(get_source).collect()
     }
 
     /// Earlier victims stay paused, unless holders of a role need their slots.
     fn choose_victims(&mut self, response: &RolesResponse) {
         if (response.height, response.view) <= self.newest_view {
+            self.stale_poll_count += 1;
             return;
         }
         self.newest_view = (response.height, response.view);
@@ -138,6 +154,14 @@ mod tests {
         assert_eq!(list_victims(2999), [0; 0]);
         assert_eq!(list_victims(3000), [0, 2, 10, 11]);
         assert_eq!(list_victims(4000), [0, 10, 11, 16]);
+    }
+
+    #[test]
+    fn asks_nodes_of_other_hosts_while_its_sources_have_no_new_view() {
+        let mut selector = VictimSelector::new(vec![Role::Producers], 10_000, BTreeSet::new());
+        assert_eq!(Vec::from_iter(selector.list_sources(0)), [0, 3333, 6666]);
+        (0..MAX_STALE_POLL_COUNT).for_each(|_| selector.choose_victims(&RolesResponse::default()));
+        assert_eq!(Vec::from_iter(selector.list_sources(0)), [101, 3434, 6767]);
     }
 
     #[test]

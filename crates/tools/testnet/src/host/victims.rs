@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use dervanta_client::NodeClient;
 use dervanta_plan::{VictimSchedule, VictimSelector};
 use dervanta_types::clock::get_unix_time_ms;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -20,9 +20,10 @@ use tokio::time::{sleep, timeout};
 use super::nodes::Host;
 
 const ROLES_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const SCHEDULE_POLL_INTERVAL: Duration = Duration::from_millis(400);
+const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const VICTIMS_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_SCHEDULE_BYTES: u64 = 1 << 20;
 
 /// The schedule, and the tasks that keep it current.
@@ -81,40 +82,75 @@ async fn choose_victims(
 ) {
     loop {
         selector.poll_roles(&clients, get_unix_time_ms()).await;
-        schedule.send_replace(selector.get_schedule().clone());
+        if *schedule.borrow() != *selector.get_schedule() {
+            schedule.send_replace(selector.get_schedule().clone());
+        }
         sleep(ROLES_POLL_INTERVAL).await;
     }
 }
 
-/// Writes the schedule as JSON to each connection, and reads nothing.
+/// Writes the schedule to each connection as a line of JSON, at each change and at least once in
+/// [`REPEAT_INTERVAL`]. It reads nothing.
 async fn serve_schedule(listener: TcpListener, schedule: watch::Receiver<VictimSchedule>) {
+    let mut writers = JoinSet::new();
     loop {
-        let Ok((mut stream, _)) = listener.accept().await else {
-            sleep(ROLES_POLL_INTERVAL).await;
-            continue;
-        };
-        let json = serde_json::json!(*schedule.borrow()).to_string();
-        tokio::spawn(
-            async move { timeout(TRANSFER_TIMEOUT, stream.write_all(json.as_bytes())).await },
-        );
+        while writers.try_join_next().is_some() {}
+        match listener.accept().await {
+            Ok((stream, _)) => _ = writers.spawn(write_schedules(stream, schedule.clone())),
+            Err(_) => sleep(RETRY_INTERVAL).await,
+        }
     }
 }
 
-/// Reads overlap, so that a lost packet delays no choice.
+async fn write_schedules(
+    mut stream: TcpStream,
+    mut schedule: watch::Receiver<VictimSchedule>,
+) -> Result<()> {
+    stream.set_nodelay(true)?;
+    loop {
+        let line = format!("{}\n", serde_json::json!(*schedule.borrow_and_update()));
+        timeout(TRANSFER_TIMEOUT, stream.write_all(line.as_bytes())).await??;
+        timeout(REPEAT_INTERVAL, schedule.changed()).await.unwrap_or(Ok(()))?;
+    }
+}
+
+/// Keeps one connection, because a first host whose nodes take all its CPU time accepts few.
 async fn follow_schedule(address: String, schedule: watch::Sender<VictimSchedule>) {
     loop {
-        let (address, schedule) = (address.clone(), schedule.clone());
-        tokio::spawn(timeout(TRANSFER_TIMEOUT, async move {
-            let mut json = Vec::new();
-            TcpStream::connect(address)
-                .await?
-                .take(MAX_SCHEDULE_BYTES)
-                .read_to_end(&mut json)
-                .await?;
-            let received: VictimSchedule = serde_json::from_slice(&json)?;
-            schedule.send_modify(|schedule| schedule.replace_if_newer(received));
-            anyhow::Ok(())
-        }));
-        sleep(SCHEDULE_POLL_INTERVAL).await;
+        _ = read_schedules(&address, &schedule).await;
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+/// Returns at the end of the connection.
+async fn read_schedules(address: &str, schedule: &watch::Sender<VictimSchedule>) -> Result<()> {
+    let mut reader = BufReader::new(timeout(TRANSFER_TIMEOUT, TcpStream::connect(address)).await??);
+    loop {
+        let (mut line, mut line_reader) = (String::new(), (&mut reader).take(MAX_SCHEDULE_BYTES));
+        timeout(TRANSFER_TIMEOUT, line_reader.read_line(&mut line)).await??;
+        let received: VictimSchedule = serde_json::from_str(&line)?;
+        schedule.send_modify(|schedule| schedule.replace_if_newer(received));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn follower_gets_each_choice_over_one_connection() -> Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let (source, copy) = (watch::Sender::default(), watch::Sender::default());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(follow_schedule(listener.local_addr()?.to_string(), copy.clone()));
+        let writer = write_schedules(listener.accept().await?.0, source.subscribe());
+        tasks.spawn(async { _ = writer.await });
+        for index in 1..4 {
+            source.send_replace(serde_json::from_value(serde_json::json!([[index, [index]]]))?);
+            let mut receiver = copy.subscribe();
+            let has_choice = |schedule: &VictimSchedule| schedule.get_victims(9).contains(&index);
+            timeout(Duration::from_secs(60), receiver.wait_for(has_choice)).await??;
+        }
+        Ok(())
     }
 }
