@@ -1,7 +1,8 @@
 //! Decides which submissions a node admits while it is short of CPU or upload. It does no I/O.
 //!
 //! An overload leaves a backlog at the clients, whose retries can exceed the capacity for minutes.
-//! They therefore have their own rate, which grows only while no request waits.
+//! They therefore get only spare CPU time: their rate grows while no request waits, and restarts
+//! at zero whenever a new transaction is refused.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
@@ -10,13 +11,21 @@ use dervanta_overlay::TokenBucket;
 use dervanta_types::api::EncodedTransaction;
 
 /// Requests wait while other threads have the CPU, and refusing a low load would free none of it.
-/// So new transactions and retries each have this rate, which costs about a tenth of a core.
+/// So this rate, which costs about a tenth of a core, is admitted at any CPU pressure.
 const MIN_TRANSACTIONS_PER_SECOND: f64 = 250.0;
 /// After a stall of this duration, its submissions arrive together.
 const BURST_DURATION: Duration = Duration::from_secs(4);
-/// The rate of retries doubles in this time, and returns to the minimum above [`MAX_RETRY_PRESSURE`].
+/// The rate of retries doubles in this time. A pressure above [`MAX_RETRY_PRESSURE`] lowers it to
+/// [`MIN_TRANSACTIONS_PER_SECOND`], if it is higher.
 const RETRY_DOUBLING_DURATION: Duration = Duration::from_secs(2);
 const MAX_RETRY_PRESSURE: f64 = 0.5;
+/// The rate of retries, one [`RETRY_DOUBLING_DURATION`] after the refusal of a new transaction.
+const INITIAL_RETRIES_PER_SECOND: f64 = 32.0;
+/// Refused transactions return as retries, which a node whose pressure has only short peaks must
+/// admit. A client submits to five nodes, so five refusals free the capacity for one.
+const RETRIES_PER_REFUSAL: f64 = 0.2;
+/// Bounds the exponent of that rate, which then exceeds what any node can check.
+const MAX_DOUBLING_COUNT: f64 = 20.0;
 /// Purchases that are about to miss their draw are admitted up to this pressure.
 const MAX_URGENT_PRESSURE: f64 = 8.0;
 /// Number of recent requests whose repetition counts as a retry.
@@ -39,8 +48,13 @@ pub(crate) enum Selection {
 
 pub(crate) struct SubmissionFilter {
     start_time: Instant,
-    new_bucket: TokenBucket,
-    retry_bucket: TokenBucket,
+    /// Admits [`MIN_TRANSACTIONS_PER_SECOND`].
+    minimum_bucket: TokenBucket,
+    /// Number of retries that may be admitted. A large request can make it negative.
+    retry_token_count: f64,
+    refill_time: Instant,
+    /// When a new transaction was last refused because of the CPU pressure.
+    refusal_time: Option<Instant>,
     /// When the pressure last exceeded [`MAX_RETRY_PRESSURE`].
     pressure_time: Option<Instant>,
     hasher: RandomState,
@@ -50,9 +64,16 @@ pub(crate) struct SubmissionFilter {
 
 impl SubmissionFilter {
     pub fn new(now: Instant) -> Self {
-        let (new_bucket, retry_bucket, pressure_time, hasher) = Default::default();
-        let recent_hashes = vec![0; RECENT_REQUEST_COUNT];
-        Self { start_time: now, new_bucket, retry_bucket, pressure_time, hasher, recent_hashes }
+        Self {
+            start_time: now,
+            minimum_bucket: TokenBucket::default(),
+            retry_token_count: 1.0,
+            refill_time: now,
+            refusal_time: None,
+            pressure_time: None,
+            hasher: RandomState::new(),
+            recent_hashes: vec![0; RECENT_REQUEST_COUNT],
+        }
     }
 
     /// Records a request with `transactions`, and returns whether it repeats a recent one.
@@ -63,7 +84,6 @@ impl SubmissionFilter {
         std::mem::replace(slot, hash) == hash
     }
 
-    /// An empty bucket is not charged, so a long overload leaves the debt of at most one request.
     pub fn select_transactions(
         &mut self,
         transaction_count: usize,
@@ -75,25 +95,72 @@ impl SubmissionFilter {
         if max_pressure > MAX_RETRY_PRESSURE {
             self.pressure_time = Some(now);
         }
-        let (bucket, doubling_count) = if is_retry {
-            let idle_duration = self.pressure_time.map_or(Duration::MAX, |time| now - time);
-            (&mut self.retry_bucket, idle_duration.div_duration_f64(RETRY_DOUBLING_DURATION))
-        } else {
-            (&mut self.new_bucket, 0.0)
-        };
-        let time = now - self.start_time;
-        let has_tokens = bucket.has_tokens(BURST_DURATION, time);
-        if has_tokens {
-            let rate = MIN_TRANSACTIONS_PER_SECOND * doubling_count.exp2();
-            bucket.charge_cost(Duration::from_secs_f64(transaction_count as f64 / rate), time);
-        }
-        if pressure.uplink <= 1.0 && (has_tokens || (!is_retry && pressure.cpu <= 1.0)) {
+        self.refill_retry_tokens(now);
+        let is_admitted = pressure.uplink <= 1.0
+            && match is_retry {
+                true => self.admit_retries(transaction_count, pressure.cpu, now),
+                false => self.admit_new_transactions(transaction_count, pressure.cpu, now),
+            };
+        if is_admitted {
             Selection::All
         } else if max_pressure <= MAX_URGENT_PRESSURE {
             Selection::Urgent
         } else {
             Selection::Nothing
         }
+    }
+
+    fn refill_retry_tokens(&mut self, now: Instant) {
+        let compute_growth = |time: Option<Instant>| {
+            let duration = time.map_or(Duration::MAX, |time| now - time);
+            duration.div_duration_f64(RETRY_DOUBLING_DURATION).min(MAX_DOUBLING_COUNT).exp2()
+        };
+        let max_rate = MIN_TRANSACTIONS_PER_SECOND * compute_growth(self.pressure_time);
+        let rate = INITIAL_RETRIES_PER_SECOND * (compute_growth(self.refusal_time) - 1.0);
+        let duration = now - std::mem::replace(&mut self.refill_time, now);
+        self.retry_token_count += rate.min(max_rate) * duration.as_secs_f64();
+        self.retry_token_count =
+            self.retry_token_count.min(max_rate * BURST_DURATION.as_secs_f64());
+    }
+
+    fn admit_retries(&mut self, transaction_count: usize, cpu_pressure: f64, now: Instant) -> bool {
+        if self.retry_token_count > 0.0 && cpu_pressure <= MAX_RETRY_PRESSURE {
+            self.retry_token_count -= transaction_count as f64;
+            return true;
+        }
+        // The other half of the bucket is reserved for new transactions.
+        self.charge_minimum_rate(transaction_count, BURST_DURATION / 2, now)
+    }
+
+    fn admit_new_transactions(
+        &mut self,
+        transaction_count: usize,
+        cpu_pressure: f64,
+        now: Instant,
+    ) -> bool {
+        let is_admitted =
+            self.charge_minimum_rate(transaction_count, BURST_DURATION, now) || cpu_pressure <= 1.0;
+        if !is_admitted {
+            self.retry_token_count += transaction_count as f64 * RETRIES_PER_REFUSAL;
+            self.refusal_time = Some(now);
+        }
+        is_admitted
+    }
+
+    /// An empty bucket is not charged, so a long overload leaves the debt of at most one request.
+    fn charge_minimum_rate(
+        &mut self,
+        transaction_count: usize,
+        burst: Duration,
+        now: Instant,
+    ) -> bool {
+        let time = now - self.start_time;
+        let has_tokens = self.minimum_bucket.has_tokens(burst, time);
+        if has_tokens {
+            let cost = transaction_count as f64 / MIN_TRANSACTIONS_PER_SECOND;
+            self.minimum_bucket.charge_cost(Duration::from_secs_f64(cost), time);
+        }
+        has_tokens
     }
 }
 
@@ -149,10 +216,44 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: retries displace new transactions")]
-    fn known_issue_minimum_rate_of_retries_can_exceed_the_spare_capacity() {
-        let [_, new_rate] = TestNode::new().run_load([5000, 900], 60);
-        assert!(new_rate >= 891, "known issue: retries displace new transactions");
+    fn retries_displace_no_new_transactions_with_little_spare_capacity() {
+        let [retry_rate, new_rate] = TestNode::new().run_load([5000, 900], 60);
+        assert!(new_rate >= 891 && retry_rate >= 90, "rates {retry_rate} and {new_rate}");
+    }
+
+    /// Returns the admitted rates of 20 s, with `rates` of retries and of new transactions, and the
+    /// CPU pressure that `get_pressure` returns for each step of 10 ms.
+    fn run_with_pressure(rates: [usize; 2], get_pressure: fn(usize) -> f64) -> [usize; 2] {
+        let TestNode { mut filter, mut now, .. } = TestNode::new();
+        let mut counts = [0; 2];
+        for step_index in 0..3000 {
+            now += Duration::from_millis(10);
+            let pressure = Pressure { cpu: get_pressure(step_index), uplink: 0.0 };
+            for (index, rate) in rates.into_iter().enumerate() {
+                let selection = filter.select_transactions(rate / 100, index == 0, pressure, now);
+                if selection == Selection::All && step_index >= 1000 {
+                    counts[index] += rate / 100;
+                }
+            }
+        }
+        counts.map(|count| count / 20)
+    }
+
+    #[test]
+    fn retries_replace_only_the_refused_transactions_while_the_pressure_has_peaks() {
+        let get_pressure = |step_index| if step_index % 50 < 10 { 2.0 } else { 0.0 };
+        let [retry_rate, new_rate] = run_with_pressure([5000, 900], get_pressure);
+        let expected_rate = (900 - new_rate) / 5;
+        assert!(expected_rate >= 10, "new_rate={new_rate}");
+        assert!(
+            (expected_rate..expected_rate + 5).contains(&retry_rate),
+            "retry_rate={retry_rate}"
+        );
+    }
+
+    #[test]
+    fn constant_pressure_at_a_low_load_leaves_retries_the_rest_of_the_minimum_rate() {
+        assert_eq!(run_with_pressure([5000, 100], |_| 2.0), [150, 100]);
     }
 
     #[test]
