@@ -32,6 +32,8 @@ pub enum Access {
     MemoryOnly,
     /// The read may use the disk.
     Disk,
+    /// The read may also decode a large record, which one read does at a time.
+    LargeRecords,
     /// The read may also use the history stores.
     Remote,
 }
@@ -39,11 +41,17 @@ pub enum Access {
 impl Access {
     /// Fails unless the read may use the disk.
     pub fn require_disk(self) -> ReadResult<()> {
-        if matches!(self, Self::Disk | Self::Remote) {
+        if matches!(self, Self::Disk | Self::LargeRecords | Self::Remote) {
             Ok(())
         } else {
             Err(ReadError::RequiresDisk)
         }
+    }
+
+    /// Fails unless the read may decode a large record.
+    pub fn require_large_records(self) -> ReadResult<()> {
+        self.require_disk()?;
+        if self == Self::Disk { Err(ReadError::RequiresLargeRecords) } else { Ok(()) }
     }
 }
 
@@ -54,6 +62,8 @@ pub enum ReadError {
     WouldBlock,
     /// The read must be repeated with [`Access::Disk`].
     RequiresDisk,
+    /// The read must be repeated with [`Access::LargeRecords`].
+    RequiresLargeRecords,
     /// The read fails with this error, unless it is repeated with [`Access::Remote`].
     RequiresRemote(ApiError),
     /// The error to send to the client.

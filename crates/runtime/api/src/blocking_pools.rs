@@ -22,6 +22,8 @@ const ADMISSION_THREAD_COUNT: usize = 2;
 /// They load their ticket lists concurrently, and the backend builds one tree at a time.
 const TICKET_PROOF_THREAD_COUNT: usize = 4;
 const BALANCE_PROOF_THREAD_COUNT: usize = 1;
+/// The backend decodes one large record at a time.
+const LARGE_READ_THREAD_COUNT: usize = 1;
 const REMOTE_READ_THREAD_COUNT: usize = 16;
 /// Duration after which a disk read counts as slow. Decoding a block of 15,000 receipts is faster.
 const SLOW_READ_TIMEOUT: Duration = Duration::from_millis(200);
@@ -33,6 +35,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 const MAX_STALLED_READ_COUNT: usize = 512;
 /// Each holds up to one account table.
 const MAX_STALLED_BALANCE_PROOF_COUNT: usize = 7;
+/// Each waits for its file, and holds no record yet.
+const MAX_STALLED_LARGE_READ_COUNT: usize = 7;
 
 /// What a running call holds.
 #[derive(Default)]
@@ -75,6 +79,7 @@ pub(crate) struct BlockingPools {
     slow_reads: Overflow,
     stalled_reads: Overflow,
     stalled_balance_proofs: Overflow,
+    stalled_large_reads: Overflow,
 }
 
 impl BlockingPools {
@@ -86,11 +91,14 @@ impl BlockingPools {
             ADMISSION_THREAD_COUNT,
             TICKET_PROOF_THREAD_COUNT,
             BALANCE_PROOF_THREAD_COUNT,
+            LARGE_READ_THREAD_COUNT,
             REMOTE_READ_THREAD_COUNT,
             max_replay_read_count,
         ];
-        let overflow_count =
-            MAX_SLOW_READ_COUNT + MAX_STALLED_READ_COUNT + MAX_STALLED_BALANCE_PROOF_COUNT;
+        let overflow_count = MAX_SLOW_READ_COUNT
+            + MAX_STALLED_READ_COUNT
+            + MAX_STALLED_BALANCE_PROOF_COUNT
+            + MAX_STALLED_LARGE_READ_COUNT;
         let runtime = Builder::new_current_thread()
             .max_blocking_threads(pool_sizes.iter().sum::<usize>() + overflow_count)
             .thread_name("clients")
@@ -102,6 +110,7 @@ impl BlockingPools {
             slow_reads: Overflow::new(MAX_SLOW_READ_COUNT),
             stalled_reads: Overflow::new(MAX_STALLED_READ_COUNT),
             stalled_balance_proofs: Overflow::new(MAX_STALLED_BALANCE_PROOF_COUNT),
+            stalled_large_reads: Overflow::new(MAX_STALLED_LARGE_READ_COUNT),
         })
     }
 
@@ -129,6 +138,7 @@ impl BlockingPools {
         let overflows = match pools.last() {
             Some(Pool::DiskRead) => Some((&self.stalled_reads, Some(&self.slow_reads))),
             Some(Pool::BalanceProof) => Some((&self.stalled_balance_proofs, None)),
+            Some(Pool::LargeRead) => Some((&self.stalled_large_reads, None)),
             _ => None,
         };
         let is_monitored = overflows.is_some();

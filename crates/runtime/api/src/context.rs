@@ -112,9 +112,7 @@ impl Context {
         match read(&self.backend, Access::NonBlocking) {
             Ok(value) => Ok(value),
             Err(ReadError::Api(error)) => Err(HttpError(error)),
-            Err(ReadError::WouldBlock | ReadError::RequiresDisk | ReadError::RequiresRemote(_)) => {
-                self.run_read(read).await
-            }
+            Err(_) => self.run_read(read).await,
         }
     }
 
@@ -135,7 +133,7 @@ impl Context {
                 height: error.height.min(self.get_progress().height),
                 ..error
             }),
-            ReadError::WouldBlock | ReadError::RequiresDisk => {
+            ReadError::WouldBlock | ReadError::RequiresDisk | ReadError::RequiresLargeRecords => {
                 self.create_error(ErrorCode::Unavailable, "the data cannot be read from the disk")
             }
         }
@@ -160,9 +158,16 @@ impl Context {
                 DiskQueue::Requests => (Some(self.enter_disk_queue()?), &[Pool::DiskRead][..]),
                 DiskQueue::Streams => (None, &[Pool::Replay, Pool::DiskRead][..]),
             };
-            let read = read.clone();
-            let disk_read = move |backend: &Backend| read(backend, Access::Disk);
-            result = self.run_blocking(pools, disk_read).await?;
+            let bind_access = |access| {
+                let read = read.clone();
+                move |backend: &Backend| read(backend, access)
+            };
+            result = self.run_blocking(pools, bind_access(Access::Disk)).await?;
+            // The first read in this queue loads the record, and the others find it in the cache.
+            if matches!(result, Err(ReadError::RequiresLargeRecords)) {
+                let large_read = bind_access(Access::LargeRecords);
+                result = self.run_blocking(&[Pool::LargeRead], large_read).await?;
+            }
         }
         if let (Err(ReadError::RequiresRemote(_)), DiskQueue::Requests) = (&result, disk_queue) {
             let _permit = self.reserve_quota(Resource::QueuedRemoteReads, 1)?;

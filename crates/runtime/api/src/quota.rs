@@ -63,6 +63,8 @@ pub(crate) enum Pool {
     TicketProof,
     /// Proofs whose cost grows with the account table.
     BalanceProof,
+    /// Reads that decode a large record.
+    LargeRead,
     /// Reads from history stores.
     RemoteRead,
     Replay,

@@ -11,8 +11,8 @@ use dervanta_types::api::{BeaconResponse, BlockResponse};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{
     BlockResults, DrawRecord, DrawStatus, GroupOutcome, Height, LeafProof, Receipt, TransactionId,
+    hash_leaf_value,
 };
-use parking_lot::Mutex;
 use vers_vecs::EliasFanoVec;
 
 use crate::stored_ids::StoredIds;
@@ -24,10 +24,10 @@ const MAX_CACHED_BYTES: usize = 12 << 20;
 /// Number of newest results that stay whatever their size. Until the tip has its state certificate,
 /// the newest provable receipts are those of its parent.
 const MIN_CACHED_BLOCK_COUNT: usize = 2;
-/// Smaller results are cheap to load again, so they do not replace larger loaded ones.
-const MIN_RETAINED_BYTES: usize = 512 << 10;
 /// A receipt's share of `receipt_index` and `receipt_tree`.
 const RECEIPT_INDEX_BYTES: usize = 72;
+/// A finished draw's share of `draw_tree`.
+const DRAW_TREE_BYTES: usize = 64;
 /// A retired ID's entry of the replay set, and its location.
 const RETIRED_ID_BYTES: usize = 40;
 /// A retired ID's share of `retired_tree`.
@@ -45,7 +45,8 @@ pub(super) struct IndexedResults {
     receipt_index: Vec<(u32, u32)>,
     receipt_tree: OnceLock<MerkleTree>,
     retired_tree: OnceLock<RetiredTree>,
-    /// The heap size, once both trees are built.
+    draw_tree: OnceLock<MerkleTree>,
+    /// The heap size, once all trees are built.
     pub size_bytes: usize,
     /// If this is set, `results.retired_ids` is empty and the IDs are read from the disk.
     stored_ids: Option<StoredIds>,
@@ -56,13 +57,14 @@ impl From<BlockResults> for IndexedResults {
         let prefixes = results.receipts.iter().map(|receipt| get_prefix(&receipt.transaction_id));
         let mut receipt_index: Vec<_> = prefixes.zip(0..).collect();
         receipt_index.sort_unstable();
-        let (receipt_tree, retired_tree) = Default::default();
+        let (receipt_tree, retired_tree, draw_tree) = Default::default();
         Self {
             size_bytes: compute_heap_bytes(&results),
             results: Arc::new(results),
             receipt_index,
             receipt_tree,
             retired_tree,
+            draw_tree,
             stored_ids: None,
             is_imported: false,
         }
@@ -104,6 +106,14 @@ impl IndexedResults {
             leaf: self.results.receipts[index].clone(),
             path: tree.prove_leaf(index)?,
         })
+    }
+
+    /// Proves the entry `index` of `finished_draws`.
+    pub fn prove_draw_record(&self, index: usize) -> Option<LeafProof<DrawRecord>> {
+        let records = &self.results.finished_draws;
+        let build_tree = || MerkleTree::from_leaves(records.iter().map(hash_leaf_value));
+        let path = self.draw_tree.get_or_init(build_tree).prove_leaf(index)?;
+        Some(LeafProof { leaf: records[index].clone(), path })
     }
 
     /// Performs [`slice::binary_search`] on the retired IDs. Returns `None` if a disk read fails.
@@ -175,7 +185,8 @@ fn compute_heap_bytes(results: &BlockResults) -> usize {
     }) + retired_ids.count_ids() * (RETIRED_ID_BYTES + RETIRED_TREE_BYTES)
         + size_of_val(&inclusion_distances[..])
         + sum_bytes(finished_draws, |DrawRecord { draw, .. }| {
-            draw.terms.name.len()
+            DRAW_TREE_BYTES
+                + draw.terms.name.len()
                 + size_of_val(&draw.terms.prizes[..])
                 + sum_bytes(&draw.rules, get_encoded_size)
                 + get_winner_bytes(&draw.status)
@@ -196,9 +207,6 @@ pub(super) struct RecentBlocks {
     /// The ascending ID prefixes of each block's receipts, in 17 to 20 bits each for large blocks.
     prefixes: BTreeMap<Height, Arc<EliasFanoVec>>,
     results: BTreeMap<Height, Arc<IndexedResults>>,
-    /// The large results that were last loaded from the disk at this tip. Clients that have fallen
-    /// behind ask for the same block, and each load decodes and hashes all of its receipts.
-    loaded_results: Arc<Mutex<Option<Arc<IndexedResults>>>>,
     /// The unexpired IDs at this tip, in the form of retired IDs, from their first request.
     unexpired_ids: Arc<OnceLock<IndexedResults>>,
 }
@@ -210,7 +218,7 @@ impl RecentBlocks {
 
     pub fn insert_results(&mut self, results: IndexedResults) {
         let height = results.results.height;
-        (self.loaded_results, self.unexpired_ids) = Default::default();
+        self.unexpired_ids = Arc::default();
         let prefixes = Vec::from_iter(results.receipt_index.iter().map(|entry| entry.0.into()));
         insert_bounded(&mut self.prefixes, height, Arc::new(EliasFanoVec::from_slice(&prefixes)));
         insert_bounded(&mut self.results, height, Arc::new(results));
@@ -226,19 +234,6 @@ impl RecentBlocks {
 
     pub fn get_results(&self, height: Height) -> Option<&Arc<IndexedResults>> {
         self.results.get(&height)
-    }
-
-    /// Returns the results of `height`, if [`Self::retain_loaded_results`] has kept them.
-    pub fn get_loaded_results(&self, height: Height) -> Option<Arc<IndexedResults>> {
-        self.loaded_results.lock().clone().filter(|entry| entry.results.height == height)
-    }
-
-    /// Keeps large `results` from the disk, until other ones or the next block replace them.
-    pub fn retain_loaded_results(&self, results: &Arc<IndexedResults>) {
-        if results.size_bytes >= MIN_RETAINED_BYTES {
-            // The old results are freed after the lock is released.
-            let _old_results = self.loaded_results.lock().replace(results.clone());
-        }
     }
 
     /// Proves that `id` is not among the unexpired IDs of `ledger`, which is that of this tip.
@@ -341,7 +336,7 @@ mod tests {
         store.write_results(&results).unwrap();
         assert!(store.logs.read_results_bytes(Height(300)) == Some(encode_versioned(&results)));
 
-        let loaded = store.read_indexed_results(Height(300)).unwrap().unwrap();
+        let loaded = store.decode_indexed_results(Height(300)).unwrap();
         assert_eq!(loaded.results.retired_ids.count_ids(), 0);
         assert!(*loaded.results == expected_results, "a field other than retired_ids differs");
         let whole_tree = results.build_retired_tree();
@@ -360,7 +355,7 @@ mod tests {
         let mut entries = std::fs::read_dir(directory.path().join("results")).unwrap();
         let segment_path = entries.next().unwrap().unwrap().path();
         let mut bytes = std::fs::read(&segment_path).unwrap();
-        let reloaded = store.read_indexed_results(Height(300)).unwrap().unwrap();
+        let reloaded = store.decode_indexed_results(Height(300)).unwrap();
         std::fs::write(&segment_path, []).unwrap();
         assert_eq!(reloaded.prove_neighbors(0), None);
         std::fs::write(&segment_path, &bytes).unwrap();
@@ -369,7 +364,7 @@ mod tests {
         // The checksum still covers the retired IDs.
         bytes[20 << 20] ^= 1;
         std::fs::write(&segment_path, bytes).unwrap();
-        assert!(store.read_indexed_results(Height(300)).unwrap().is_none());
+        assert!(store.decode_indexed_results(Height(300)).is_none());
     }
 
     #[test]
@@ -387,21 +382,12 @@ mod tests {
         let mut recent = RecentBlocks::default();
         (1..=8).for_each(|height| recent.insert_results(create_settlement(height)));
         assert_eq!(Vec::from_iter(recent.results.keys().copied()), [Height(7), Height(8)]);
-        recent.retain_loaded_results(&Arc::new(create_settlement(1)));
-        assert!(recent.get_loaded_results(Height(1)).is_some());
     }
 
     #[test]
-    fn keeps_two_large_blocks_and_a_loaded_one_until_the_next_block() {
+    fn keeps_two_large_blocks() {
         let (mut recent, ids) = (RecentBlocks::default(), create_ids(120_000, 0));
         (1..=3).for_each(|height| recent.insert_results(create_results(height, &ids)));
         assert_eq!(Vec::from_iter(recent.results.keys().copied()), [Height(2), Height(3)]);
-
-        recent.retain_loaded_results(&Arc::new(create_results(1, &ids)));
-        recent.retain_loaded_results(&Arc::new(create_results(0, &ids[..1])));
-        assert!(recent.get_loaded_results(Height(1)).is_some());
-        assert!(recent.get_loaded_results(Height(0)).is_none());
-        recent.insert_results(create_results(4, &[]));
-        assert!(recent.get_loaded_results(Height(1)).is_none());
     }
 }

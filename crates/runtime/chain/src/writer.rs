@@ -128,6 +128,7 @@ impl ChainWriter {
         self.write_results()?;
         self.chain.head.publish_deferred_certificate()?;
         self.chain.head.release_unused_states();
+        self.chain.stored.free_idle_results();
         self.chain.execution_records.retain_newest_records(MAX_RECORD_COUNT);
         if self.snapshot.as_ref().is_some_and(TaskHandle::is_finished) {
             self.wait_for_snapshot()?;

@@ -84,16 +84,49 @@ impl TicketListFormat {
     }
 }
 
+/// A complete ticket list with its tree, which proves any account's tickets without a scan.
+pub struct TicketTree {
+    leaves: Vec<TicketLeaf>,
+    tree: MerkleTree,
+    /// Each buyer with the index of each leaf that has a purchase of it, ascending.
+    buyers: Vec<(AccountId, u32)>,
+}
+
+impl TicketTree {
+    /// Hashes and sorts `purchases`. The result takes about 17 bytes for each.
+    pub fn new(purchases: &[Purchase]) -> Self {
+        let leaves =
+            Vec::from_iter(TicketLeaf::default().append_purchases(purchases.iter().copied()));
+        let mut buyers = Vec::from_iter(
+            (purchases.iter().enumerate())
+                .map(|(index, purchase)| (purchase.buyer, (index / PURCHASES_PER_LEAF) as u32)),
+        );
+        buyers.sort_unstable();
+        buyers.dedup();
+        Self { tree: MerkleTree::from_leaves(leaves.iter().map(hash_leaf_value)), leaves, buyers }
+    }
+
+    /// Proves each leaf from `first_index` that has a purchase of `account`, ascending.
+    pub fn prove_tickets(
+        &self,
+        account: AccountId,
+        first_index: u32,
+    ) -> impl Iterator<Item = LeafProof<TicketLeaf>> {
+        let start = self.buyers.partition_point(|&entry| entry < (account, first_index));
+        let entries = self.buyers[start..].iter().take_while(move |entry| entry.0 == account);
+        entries.filter_map(|&(_, index)| {
+            let path = self.tree.prove_leaf(index as usize)?;
+            Some(LeafProof { leaf: self.leaves[index as usize].clone(), path })
+        })
+    }
+}
+
 /// Proves each leaf of the complete list `purchases` that has a purchase of `account`, ascending.
 pub fn prove_tickets(
     purchases: &[Purchase],
     account: AccountId,
 ) -> impl Iterator<Item = LeafProof<TicketLeaf>> {
-    let iter_leaves = || TicketLeaf::default().append_purchases(purchases.iter().copied());
-    let tree = MerkleTree::from_leaves(iter_leaves().map(|leaf| hash_leaf_value(&leaf)));
-    (iter_leaves().enumerate())
-        .filter(move |(_, leaf)| leaf.iter_tickets(account).next().is_some())
-        .filter_map(move |(index, leaf)| Some(LeafProof { leaf, path: tree.prove_leaf(index)? }))
+    Vec::from_iter(TicketTree::new(purchases).prove_tickets(account, 0)).into_iter()
 }
 
 impl Draw {

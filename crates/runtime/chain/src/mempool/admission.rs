@@ -1,6 +1,6 @@
 //! Admission of the transactions that clients submit.
 
-use dervanta_api::{Access, ReadResult};
+use dervanta_api::ReadResult;
 use dervanta_ledger::{Charge, Refusal};
 use dervanta_types::api::*;
 use dervanta_types::*;
@@ -28,7 +28,6 @@ impl Mempool {
     pub(crate) fn admit_transactions(
         &self,
         encoded_transactions: &[EncodedTransaction],
-        access: Access,
         find_statuses: impl Fn(&[ReceiptQuery]) -> ReadResult<Vec<TransactionStatus>>,
     ) -> ReadResult<Vec<SubmitResult>> {
         let mut results = Vec::new();
@@ -51,10 +50,9 @@ impl Mempool {
             results.push(result);
         }
         // A request that fails for lack of the disk must not have admitted anything.
-        if access != Access::Disk {
-            let ids = result_indices.iter().filter_map(|&index| results[index].id);
-            find_statuses(&self.list_decided_queries(ids.zip(&entries)))?;
-        }
+        let ids = result_indices.iter().filter_map(|&index| results[index].id);
+        let known_queries = self.list_decided_queries(ids.zip(&entries));
+        let known_statuses = find_statuses(&known_queries)?;
         let (signer_state, signer_basis) = self.head.read_state_with_basis();
         let signed_entries = resolve_signers(&signer_state, &entries);
         drop(signer_state);
@@ -105,7 +103,10 @@ impl Mempool {
         if !new_transactions.is_empty() {
             (self.submit)(new_transactions);
         }
-        let statuses = find_statuses(&queries).unwrap_or_default();
+        let statuses = match queries == known_queries {
+            true => known_statuses,
+            false => find_statuses(&queries).unwrap_or_default(),
+        };
         for (query_index, result_index) in decided_indices.into_iter().enumerate() {
             results[result_index].status =
                 statuses.get(query_index).copied().unwrap_or(TransactionStatus::Unknown);

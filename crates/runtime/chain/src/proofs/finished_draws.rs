@@ -7,6 +7,7 @@ use dervanta_types::*;
 use super::ProofService;
 use crate::ChainState;
 use crate::genesis::Genesis;
+use crate::recent::IndexedResults;
 
 /// The draws that finished before a relaunch. Their IDs are taken, but no block has their records.
 #[derive(Default)]
@@ -44,8 +45,8 @@ impl ProofService {
     ) -> ReadResult<Draw> {
         match state.ledger.get_draw(id) {
             Some(draw) => Ok(draw),
-            None => self.read_draw_record(state, id, access, |records, index| {
-                Some(records[index].draw.clone())
+            None => self.read_draw_record(state, id, access, |entry, index| {
+                Some(entry.results.finished_draws[index].draw.clone())
             }),
         }
     }
@@ -57,7 +58,8 @@ impl ProofService {
         access: Access,
     ) -> ReadResult<HistoryResponse<FinishedDrawProof>> {
         let (state, basis) = self.select_state(root_height)?;
-        let record = match self.read_draw_record(&state, id, access, prove_list_element) {
+        let prove_record = IndexedResults::prove_draw_record;
+        let record = match self.read_draw_record(&state, id, access, prove_record) {
             // A block that the node lacks may have created the draw.
             Err(ReadError::Api(error)) if error.code == ErrorCode::NotFound => {
                 return Err(basis.create_error(error.code, error.message).into());
@@ -70,21 +72,20 @@ impl ProofService {
         Ok(HistoryResponse { height, state, root, proof: FinishedDrawProof { record, history } })
     }
 
-    /// Applies `read` to the draws that finished in one block with the draw `id`, and to its index.
+    /// Applies `read` to the results of the block that finished the draw `id`, and to its index in
+    /// their `finished_draws`.
     fn read_draw_record<T>(
         &self,
         state: &ChainState,
         id: DrawId,
         access: Access,
-        read: impl FnOnce(&[DrawRecord], usize) -> Option<T>,
+        read: impl FnOnce(&IndexedResults, usize) -> Option<T>,
     ) -> ReadResult<T> {
         let height = self.find_finish_height(state, id, access)?;
         let entry = self.stored.require_results(&state.recent, "draw record", height, access)?;
         let records = &entry.results.finished_draws;
-        let value = records
-            .iter()
-            .position(|record| record.draw_id == id)
-            .and_then(|index| read(records, index));
+        let index = records.iter().position(|record| record.draw_id == id);
+        let value = index.and_then(|index| read(&entry, index));
         value.ok_or_else(|| self.stored.create_results_error("draw record", height).into())
     }
 

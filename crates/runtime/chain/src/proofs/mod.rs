@@ -14,7 +14,6 @@ use std::sync::Arc;
 
 use dervanta_types::Height;
 use dervanta_types::api::ApiError;
-use parking_lot::Mutex;
 
 pub(crate) use self::finished_draws::DroppedDraws;
 use self::receipts::ScanCursors;
@@ -36,8 +35,6 @@ pub(crate) struct ProofService {
     unrecorded_groups: UnrecordedGroups,
     dropped_draws: DroppedDraws,
     scan_cursors: ScanCursors,
-    /// It bounds the memory and the CPU time of ticket proofs, and is never held for a disk read.
-    ticket_tree_lock: Mutex<()>,
 }
 
 impl ProofService {
@@ -70,7 +67,6 @@ impl ProofService {
             unrecorded_groups: UnrecordedGroups::default(),
             dropped_draws,
             scan_cursors: ScanCursors::default(),
-            ticket_tree_lock: Mutex::default(),
         }
     }
 }

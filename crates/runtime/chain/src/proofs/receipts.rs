@@ -135,7 +135,7 @@ impl TransactionService for ProofService {
             true => TransactionStatus::Pending,
             false => finding.get_status(),
         };
-        let results = self.mempool.admit_transactions(transactions, access, |queries| {
+        let results = self.mempool.admit_transactions(transactions, |queries| {
             Ok(self.find_outcomes(queries, access, None)?.iter().map(get_status).collect())
         })?;
         Ok(SubmitResponse { height, results })

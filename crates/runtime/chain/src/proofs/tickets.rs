@@ -2,7 +2,7 @@
 
 use dervanta_api::{Access, ReadResult, TicketProofQuery};
 use dervanta_types::api::{ErrorCode, HistoryResponse, TicketPage, TicketProof};
-use dervanta_types::{DrawId, DrawRecord, Height, Purchase, TicketListFormat, prove_tickets};
+use dervanta_types::{DrawId, DrawRecord, Height, Purchase, TicketListFormat};
 
 use super::ProofService;
 
@@ -64,10 +64,9 @@ impl ProofService {
             record.status_height,
             Access::Remote,
         )?;
-        let _guard = self.ticket_tree_lock.lock();
-        let mut proofs = (entry.results.settled_draws.iter().filter(|settled| settled.draw == id))
-            .flat_map(|settled| prove_tickets(&settled.purchases, query.account))
-            .skip_while(|proof| proof.path.leaf_index < query.cursor.into());
+        let list = entry.results.settled_draws.iter().find(|list| list.draw == id);
+        let tree = self.stored.load_ticket_tree(id, list.map_or(&[], |list| &list.purchases));
+        let mut proofs = tree.prove_tickets(query.account, query.cursor);
         let leaves = proofs.by_ref().take(query.get_limit()).collect();
         let next_cursor = proofs.next().map(|proof| proof.path.leaf_index as u32);
         Ok(HistoryResponse {

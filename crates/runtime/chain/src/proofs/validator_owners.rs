@@ -179,7 +179,8 @@ impl ProofService {
         if height == Height(0) {
             return Some(list_owners(&self.genesis.load_membership().ok()?));
         }
-        let results = self.stored.read_indexed_results(height)?.results;
+        let results = self.stored.load_results(&Default::default(), height, Access::LargeRecords);
+        let results = results.ok()??.results.clone();
         self.list_bonded_owners(&results, || Some(self.stored.load_final_block(height)?.block))
     }
 

@@ -46,14 +46,11 @@ pub(crate) const IMPORT_DIRECTORY_NAME: &str = "import";
 const MIN_ARCHIVE_HEIGHT: u64 = 33;
 /// Size of a results record above which a client's request does not load the retired IDs.
 const MAX_FULL_DECODE_BYTES: usize = 32 << 20;
-/// Requests decode larger results one at a time, which bounds the memory of many slow reads.
-const MAX_CONCURRENT_DECODE_BYTES: usize = 4 << 20;
 
 // Every node would stop at results that it cannot write, and again after a restart.
 const _: () = assert!(compute_max_results_bytes(MAX_BLOCK_BYTES) <= MAX_HEIGHT_RECORD_BYTES as u64);
 
 pub(crate) struct Store {
-    large_decode_lock: Mutex<()>,
     pub segment_readers: SegmentReaders,
     pub directory: StoragePath,
     pub logs: BlockLogs,
@@ -120,7 +117,6 @@ impl Store {
         let lock = DirectoryLock::acquire(&directory)?;
         read_directory_version(&directory, chain_id)?;
         Ok(Self {
-            large_decode_lock: Mutex::default(),
             segment_readers: SegmentReaders::default(),
             logs: BlockLogs::open(&directory, open_log)?,
             leaves: LeafStore::open(&directory, open_log)?,
@@ -166,26 +162,26 @@ impl Store {
         self.logs.read_block_bytes(height).map(erase_lane_signatures)
     }
 
-    /// Reads the results of `height` for a client. The retired IDs of a large record stay on the disk.
-    pub fn read_indexed_results(
+    /// Returns the size of the record that has the results of `height`, for a client. Unless that
+    /// exceeds `max_bytes`, the record is then in the page cache.
+    pub fn prefetch_results(
         &self,
         height: Height,
-    ) -> Result<Option<IndexedResults>, StalledSegment> {
+        max_bytes: usize,
+    ) -> Result<Option<usize>, StalledSegment> {
         let log = self.find_imported_log(height).filter(|_| !self.logs.results.is_intact(height.0));
         let (log_name, log) =
             log.map_or(("results", &self.logs.results), |log| ("imported-results", log));
-        // The checksum brings the record into the page cache, so that no turn waits for the disk.
-        let size_bytes = self.segment_readers.run_read((log_name, log), height, || {
+        self.segment_readers.run_read((log_name, log), height, || {
             let reader = log.open_record(height.0).ok()??;
-            _ = reader.verify_checksum();
+            if reader.get_payload_bytes() <= max_bytes {
+                _ = reader.verify_checksum();
+            }
             Some(reader.get_payload_bytes())
-        })?;
-        let is_large = size_bytes > Some(MAX_CONCURRENT_DECODE_BYTES);
-        let _guard = is_large.then(|| self.large_decode_lock.lock());
-        Ok(self.decode_indexed_results(height))
+        })
     }
 
-    /// Like [`Self::read_indexed_results`], without the limits on clients.
+    /// Reads the results of `height`. The retired IDs of a large record stay on the disk.
     pub fn decode_indexed_results(&self, height: Height) -> Option<IndexedResults> {
         if let Ok(Some(reader)) = self.logs.results.open_record(height.0)
             && reader.get_payload_bytes() > MAX_FULL_DECODE_BYTES

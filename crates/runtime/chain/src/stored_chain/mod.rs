@@ -6,8 +6,10 @@ mod history_proofs;
 mod history_repair;
 mod index_lag;
 mod leases;
+mod loaded_results;
 mod pruning;
 mod published;
+mod record_cache;
 mod results_import;
 mod results_repair;
 mod results_replay;
@@ -28,6 +30,7 @@ use parking_lot::Mutex;
 
 pub use self::history_proofs::HistoryReader;
 pub use self::leases::SnapshotLeases;
+use self::loaded_results::LoadedResults;
 use self::pruning::RetentionHolds;
 pub use self::pruning::prune_full_disk;
 pub use self::published::PublishedArchive;
@@ -47,6 +50,7 @@ pub struct StoredChain {
     pub(crate) head: Arc<ChainHead>,
     pub(crate) store: Store,
     published: OnceLock<PublishedHistory>,
+    loaded: LoadedResults,
     pub(crate) snapshot_count: AtomicU64,
     pub(crate) holds: Mutex<RetentionHolds>,
     /// The highest missing block that no peer has supplied for a long time, or 0.
@@ -84,6 +88,7 @@ impl StoredChain {
             snapshot_count: AtomicU64::new(0),
             holds: Mutex::default(),
             published: OnceLock::new(),
+            loaded: LoadedResults::default(),
             unavailable_height: AtomicU64::new(0),
             genesis,
             options,
@@ -215,34 +220,6 @@ impl StoredChain {
         let message =
             format!("earlier reads of the file with height {height} are stalled; use another node");
         self.head.create_error(ErrorCode::Unavailable, message)
-    }
-
-    /// Reads the results of `height` from the disk.
-    pub(crate) fn read_indexed_results(&self, height: Height) -> Option<IndexedResults> {
-        self.store.read_indexed_results(height).ok()?
-    }
-
-    /// Returns the results of a final `height`, or `None` if they are pruned or damaged.
-    pub(crate) fn load_results(
-        &self,
-        recent: &RecentBlocks,
-        height: Height,
-        access: Access,
-    ) -> ReadResult<Option<Arc<IndexedResults>>> {
-        if let Some(results) =
-            recent.get_results(height).cloned().or_else(|| recent.get_loaded_results(height))
-            && !(results.is_imported && self.store.logs.results.is_intact(height.0))
-        {
-            if results.has_stored_ids() {
-                access.require_disk()?;
-            }
-            return Ok(Some(results));
-        }
-        access.require_disk()?;
-        let results = self.store.read_indexed_results(height);
-        let results =
-            results.map_err(|error| self.create_stall_error(error, height))?.map(Arc::new);
-        Ok(results.inspect(|results| recent.retain_loaded_results(results)))
     }
 
     /// Returns the results of a final `height`, which hold `record_name`, from any source.

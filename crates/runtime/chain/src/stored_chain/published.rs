@@ -155,6 +155,10 @@ impl PublishedReader<'_> {
     /// The results are like imported ones.
     pub fn read_results(&self, height: Height) -> Option<Arc<IndexedResults>> {
         let fetch_results = || {
+            // The archives' own cache refuses the largest results.
+            if let Some(results) = self.chain.find_loaded_results(height) {
+                return Ok(results);
+            }
             let record = self.read_history_record(height).ok_or(())?;
             let max_bytes = compute_max_entry_results_bytes(&record.entry);
             let results = self.fetch_verified(
@@ -162,7 +166,8 @@ impl PublishedReader<'_> {
                 |archive| archive.read_results_bytes(height, max_bytes),
                 |_, bytes| decode_proven_results(&bytes, &record),
             );
-            results.map(|results| Arc::new(IndexedResults::from_imported(results))).ok_or(())
+            let results = results.map(|results| Arc::new(IndexedResults::from_imported(results)));
+            results.inspect(|results| self.chain.retain_loaded_results(results)).ok_or(())
         };
         self.history.results.get_or_insert_with(&height, fetch_results).ok()
     }

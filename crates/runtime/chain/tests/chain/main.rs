@@ -14,6 +14,7 @@ mod history;
 mod history_leaves;
 mod key_paths;
 mod lag;
+mod large_records;
 mod late_upgrade;
 mod leases;
 mod limits;
