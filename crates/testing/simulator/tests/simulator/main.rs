@@ -8,6 +8,7 @@ mod lanes;
 mod launch;
 mod long_pause;
 mod observers;
+mod overload;
 mod participation;
 mod proposers;
 mod purchases;
