@@ -314,3 +314,13 @@ test('each page of a traversal asks for at least the height of the previous one'
   expect(minHeights[1]).toBe(pageHeights[0]);
   expect(minHeights[0]).toBeLessThan(pageHeights[0] ?? 0);
 });
+
+test('reads a page as large as 200 of the largest transactions', async () => {
+  const other = await connectProxy(/history/, async ({ forward }) => {
+    const response = await forward();
+    return new Response((await response.text()).padEnd(200 * 20 * 4096), {
+      status: response.status,
+    });
+  });
+  expect((await other.unverified.listAccountHistory(0).getPage()).entries).not.toEqual([]);
+});

@@ -6,7 +6,8 @@ import { API_ERROR } from '../schema/responses.js';
 import { Deadline } from '../timing.js';
 import { fetchResponse, throwTransportError } from './fetch.js';
 
-const MAX_RESPONSE_BYTES = 8 * 1024 * 1024;
+/** It holds a page of 200 transactions of 4 KiB, whose JSON can be 20 times as large. */
+const MAX_RESPONSE_BYTES = 16 * 1024 * 1024;
 /** Maximum number of outdated errors that one request discards. */
 const MAX_OUTDATED_ERROR_COUNT = 16;
 /** The errors that a lagging node has for a request that a current node serves. */
