@@ -26,6 +26,8 @@ pub(crate) type HeavySenders = HashMap<u64, Duration>;
 #[derive(Debug, Clone, Default)]
 pub struct AdmissionLimit {
     pub(crate) free_bytes: [usize; CLASS_COUNT],
+    /// The part of `free_bytes` that a client's retry does not get.
+    pub(crate) reserved_bytes: [usize; CLASS_COUNT],
     pub(crate) heavy_senders: Arc<HeavySenders>,
     /// An absent sender has [`MAX_LIGHT_BYTES`] if it is light, and otherwise at most one transaction.
     pub(crate) sender_free_bytes: HashMap<u64, usize>,
@@ -35,9 +37,25 @@ pub struct AdmissionLimit {
     pub(crate) has_sender_allowances: [bool; LIGHT_CLASS_COUNT],
     /// What each light sender has been charged since this limit was computed.
     pub(crate) light_sender_bytes: HashMap<u64, usize>,
+    /// Whether light senders have no allowances, whatever `has_sender_allowances` is.
+    pub(crate) is_for_retries: bool,
 }
 
 impl AdmissionLimit {
+    /// Restricts the limit to what the retries of clients may use. An overload leaves so many of them,
+    /// from so many light senders, that they would displace new transactions long after its end.
+    pub fn restrict_to_retries(&mut self) {
+        for (free_bytes, reserved_bytes) in self.free_bytes.iter_mut().zip(self.reserved_bytes) {
+            *free_bytes = free_bytes.saturating_sub(reserved_bytes);
+        }
+        self.is_for_retries = true;
+    }
+
+    /// Returns whether [`Self::restrict_to_retries`] has been called.
+    pub fn is_for_retries(&self) -> bool {
+        self.is_for_retries
+    }
+
     /// Subtracts `transaction`, and returns whether its class or its payer had any bytes left.
     pub fn charge_transaction(&mut self, transaction: &Transaction) -> bool {
         let (sender_index, weight) =
@@ -54,6 +72,7 @@ impl AdmissionLimit {
             usize::from(self.waiting_sender_count <= MAX_WAITING_SENDER_COUNT)
         };
         let has_sender_bytes = self.has_sender_allowances[class % LIGHT_CLASS_COUNT]
+            && !(self.is_for_retries && class < LIGHT_CLASS_COUNT)
             && charge_bytes(
                 self.sender_free_bytes.entry(sender_index).or_insert_with(take_initial_bytes),
             );

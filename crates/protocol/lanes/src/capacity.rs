@@ -24,6 +24,10 @@ const MAX_INCREASE_FACTOR: f64 = 2.0;
 const OVERDUE_LOAD_FACTOR: f64 = 5.0 / 4.0;
 /// While a block is overdue, each lane may carry this much more, since half of them may be cut off.
 const PAUSE_LOAD_FACTOR: f64 = 2.0;
+/// A lane carries at most this many times as much as most others, while those have a backlog.
+const MAX_LOAD_RATIO: f64 = 4.0;
+/// A busy node has room for retries if it executes a block within this part of a slow height.
+const MAX_SPARE_AGE_FRACTION: f64 = 0.5;
 /// The lowest rate, and the lowest that heights cause in which the node is not busy.
 const MIN_FRACTION: f64 = 1.0 / 256.0;
 const MIN_IDLE_FRACTION: f64 = 1.0 / 16.0;
@@ -119,7 +123,7 @@ impl Capacity {
         let overdue_count = self.samples.iter().filter(|sample| sample.is_overdue).count();
         let get_idle_limit = |factor: f64| (factor * self.get_throughput()).max(MIN_IDLE_FRACTION);
         let (fraction, is_measured) = match (is_slow, is_busy, overdue_count) {
-            (true, true, _) => (DECREASE_FACTOR * self.fraction.min(self.get_throughput()), true),
+            (true, true, _) => (self.fraction.min(DECREASE_FACTOR * self.get_throughput()), true),
             (true, false, SAMPLE_COUNT) => {
                 (self.fraction.min(get_idle_limit(DECREASE_FACTOR)), true)
             }
@@ -130,13 +134,25 @@ impl Capacity {
             (false, ..) => {
                 // A small block between large ones shows no room.
                 let fractions = self.samples.iter().map(|sample| sample.busy_fraction);
-                let factor = fractions.fold(0.0, f64::max).sqrt().recip();
-                let factor = factor.clamp(MIN_INCREASE_FACTOR, MAX_INCREASE_FACTOR);
+                let max_fraction = fractions.fold(0.0, f64::max);
+                let factor =
+                    max_fraction.sqrt().recip().clamp(MIN_INCREASE_FACTOR, MAX_INCREASE_FACTOR);
+                // An excess shows only after a slow height's time, however short the heights are.
+                let exponent = duration.div_duration_f64(limits.slow_height_duration);
+                let factor =
+                    if max_fraction > MIN_BUSY_FRACTION { factor.powf(exponent) } else { factor };
                 (factor * self.fraction, self.is_measured)
             }
         };
         self.fraction = fraction.clamp(MIN_FRACTION, 1.0);
         self.is_measured = is_measured && self.is_limited();
+    }
+
+    /// Returns whether more load would probably not make a height slow. `block_age` is that of the
+    /// newest block at its execution.
+    pub fn has_room(&self, limits: &Limits, block_age: Duration) -> bool {
+        block_age < limits.slow_height_duration.mul_f64(MAX_SPARE_AGE_FRACTION)
+            || self.samples.front().is_none_or(|sample| sample.busy_fraction <= MIN_BUSY_FRACTION)
     }
 
     /// Returns whether recent heights have lowered the rate.
@@ -156,12 +172,16 @@ impl Capacity {
     /// Returns [`Self::get_fraction`] for a producer with `pending_bytes` outside final blocks, which
     /// are meant for the block in progress and the next. It is lowest if the producer `is_behind`,
     /// and while the height in progress is already slow and busy.
+    ///
+    /// Most lanes may have a backlog at `full_lane_load`. Their producers are a sample of the validators,
+    /// so a faster one must not take over their whole excess.
     pub fn get_producer_fraction(
         &self,
         limits: &Limits,
         now: Duration,
         pending_bytes: usize,
         is_behind: bool,
+        full_lane_load: Option<f64>,
     ) -> f64 {
         let max_bytes = limits.compute_lane_bytes(2 * limits.slow_height_duration) as f64;
         let is_full = self.is_measured && pending_bytes as f64 > self.fraction * max_bytes;
@@ -169,10 +189,11 @@ impl Capacity {
         let is_overloaded = elapsed > limits.slow_height_duration
             && self.busy_durations.get_longest() > elapsed.mul_f64(MIN_BUSY_FRACTION);
         if is_behind || is_full || is_overloaded {
-            MIN_FRACTION
-        } else {
-            self.get_fraction(limits, now)
+            return MIN_FRACTION;
         }
+        let max_fraction =
+            full_lane_load.map_or(1.0, |load| (MAX_LOAD_RATIO * load).max(MIN_IDLE_FRACTION));
+        self.get_fraction(limits, now).min(max_fraction)
     }
 
     fn get_throughput(&self) -> f64 {

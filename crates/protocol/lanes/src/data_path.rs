@@ -136,6 +136,11 @@ impl DataPath {
         self.env.uplink_bytes_per_second = bytes_per_second.max(1);
     }
 
+    /// Records that the last admission limit has refused a client's retry.
+    pub fn record_refused_retry(&mut self) {
+        self.mempool.record_refused_retry(&self.env);
+    }
+
     /// Returns the monotonic time of the next poll.
     pub fn get_next_deadline(&self) -> Option<Duration> {
         self.env.clock.get_next_deadline()

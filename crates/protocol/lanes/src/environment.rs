@@ -142,6 +142,13 @@ impl Environment {
         );
     }
 
+    /// Returns the age of the tip's block when the node had executed it.
+    pub fn get_execution_age(&self) -> Duration {
+        self.clock
+            .get_time_since(self.tip.timestamp_ms)
+            .saturating_sub(self.get_time() - self.tip_time)
+    }
+
     /// Returns the part of its rate that each lane may use.
     pub fn get_capacity_fraction(&self) -> f64 {
         self.capacity.get_fraction(&self.limits, self.get_time())

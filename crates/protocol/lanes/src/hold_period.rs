@@ -26,6 +26,11 @@ impl HoldPeriod {
         self.expiry
     }
 
+    /// Returns whether the tip has reached the time of the admission.
+    pub fn has_started(&self) -> bool {
+        self.last_height.is_some()
+    }
+
     /// Records a new tip with `height` and `timestamp_ms`, and returns whether the period is over.
     pub fn advance_tip(
         &mut self,

@@ -300,10 +300,12 @@ pub trait TransactionService: Send + Sync {
     ) -> ReadResult<ReceiptsResponse>;
 
     /// Checks `transactions`, and hands the new, valid ones to consensus. Repeating the call is
-    /// harmless. Only the status of an old transaction can require the disk.
+    /// harmless. Only the status of an old transaction can require the disk. With `is_retry`, they get
+    /// only the capacity that new transactions leave.
     fn submit_transactions(
         &self,
         transactions: &[EncodedTransaction],
+        is_retry: bool,
         access: Access,
     ) -> ReadResult<SubmitResponse>;
 

@@ -180,10 +180,11 @@ impl Context {
     pub async fn submit_transactions(
         &self,
         transactions: Arc<[EncodedTransaction]>,
+        is_retry: bool,
     ) -> HttpResult<SubmitResponse> {
         let _permit = self.reserve_quota(Resource::QueuedTransactions, transactions.len())?;
         let submit = move |backend: &Backend, access| {
-            backend.transactions.submit_transactions(&transactions, access)
+            backend.transactions.submit_transactions(&transactions, is_retry, access)
         };
         self.run_read_on(Pool::Admission, DiskQueue::Requests, submit).await
     }

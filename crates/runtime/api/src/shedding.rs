@@ -44,7 +44,7 @@ impl Context {
             )
         };
         if selection == Selection::All {
-            return self.submit_transactions(transactions.into()).await;
+            return self.submit_transactions(transactions.into(), is_retry).await;
         }
         let message = if pressure.uplink > 1.0 {
             format!("earlier requests wait {} ms for the uplink", response_delay.as_millis())
@@ -75,7 +75,7 @@ impl Context {
         }
         let purchases = transactions.into_iter().zip(&flags).filter(|(_, is_urgent)| **is_urgent);
         let purchases = purchases.map(|(purchase, _)| purchase).collect();
-        let SubmitResponse { height, results } = self.submit_transactions(purchases).await?;
+        let SubmitResponse { height, results } = self.submit_transactions(purchases, false).await?;
         let refusal =
             SubmitResult { id: None, status: TransactionStatus::Refused, error: Some(error.0) };
         let mut results = results.into_iter();

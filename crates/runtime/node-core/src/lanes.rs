@@ -79,6 +79,9 @@ impl LaneDriver {
             }
             Action::ReportBatchDelays(delays) => return self.batch_delays.extend(delays),
             Action::SetAdmissionLimit(limit) => {
+                if self.chain.mempool.take_retry_refusal() {
+                    self.data_path.record_refused_retry();
+                }
                 return self.chain.mempool.set_admission_limit(limit);
             }
         };

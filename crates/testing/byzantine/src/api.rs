@@ -409,10 +409,12 @@ impl TransactionService for FaultyBackend {
     fn submit_transactions(
         &self,
         transactions: &[EncodedTransaction],
+        is_retry: bool,
         access: Access,
     ) -> ReadResult<SubmitResponse> {
         use TransactionStatus::{Applied, Expired};
-        let response = self.backend.transactions.submit_transactions(transactions, access)?;
+        let response =
+            self.backend.transactions.submit_transactions(transactions, is_retry, access)?;
         self.keep_refused_transactions(transactions, &response);
         self.falsify_result(0, Ok(response), |response| {
             for result in &mut response.results {

@@ -209,8 +209,11 @@ impl Simulation {
         let id = transaction.body.compute_id(&state.chain_id);
         if has_admission {
             let service = process.chain.create_backend().transactions;
-            let response = service
-                .submit_transactions(&[EncodedTransaction::from(&transaction)], Access::Disk);
+            let response = service.submit_transactions(
+                &[EncodedTransaction::from(&transaction)],
+                false,
+                Access::Disk,
+            );
             response
                 .ok()
                 .filter(|response| response.results[0].status != TransactionStatus::Refused)?;

@@ -57,6 +57,8 @@ pub(super) struct Activity {
     pub check_height: Height,
     /// Until when it is recent that final blocks omitted most lanes.
     omission_end_time: Duration,
+    /// Timestamp of the last block that named any term.
+    named_timestamp_ms: u64,
     /// Until when it is recent that many copies of entries took different lanes.
     divergence_end_time: Duration,
 }
@@ -113,10 +115,14 @@ impl Activity {
             self.record_arrival(env, lane);
             self.lanes[lane].named_timestamp_ms = env.tip.timestamp_ms;
         }
-        self.omission_end_time = Duration::ZERO;
+        (self.omission_end_time, self.named_timestamp_ms) = (Duration::ZERO, env.tip.timestamp_ms);
     }
 
     pub fn follow_tip(&mut self, env: &Environment) {
+        // A node that has just started has seen no block pass without a term.
+        if !env.tip.segments.is_empty() || self.named_timestamp_ms == 0 {
+            self.named_timestamp_ms = env.tip.timestamp_ms;
+        }
         for segment in &env.tip.segments {
             if let Some(lane) = self.lanes.get_mut(segment.term.lane as usize) {
                 lane.named_timestamp_ms = env.tip.timestamp_ms;
@@ -134,6 +140,13 @@ impl Activity {
     /// Returns whether final blocks have lately omitted most lanes.
     pub fn have_blocks_omitted_lanes(&self, env: &Environment) -> bool {
         env.get_time() < self.omission_end_time
+    }
+
+    /// Returns whether final blocks have named no term for longer than standby terms need to start.
+    pub fn have_blocks_omitted_all_terms(&self, env: &Environment) -> bool {
+        let age_ms = env.tip.timestamp_ms.saturating_sub(self.named_timestamp_ms);
+        self.named_timestamp_ms > 0
+            && Duration::from_millis(age_ms) >= env.limits.get_evidence_duration()
     }
 
     /// Returns whether the scheduled `lane` has stopped publishing.

@@ -54,6 +54,7 @@ pub(super) struct Destinations<'a> {
     proposers: &'a [ValidatorId],
     pub is_saturated: bool,
     has_many_duplicates: bool,
+    have_all_lanes_failed: bool,
     prefers_region: bool,
 }
 
@@ -71,6 +72,7 @@ impl<'a> Destinations<'a> {
             proposers,
             is_saturated: coverage.is_saturated(env),
             has_many_duplicates: coverage.has_many_duplicates(env),
+            have_all_lanes_failed: coverage.have_all_lanes_failed(env),
             // In a long round, one hop is not worth sending the start of a burst to one lane.
             prefers_region: is_fast
                 && !coverage.activity.have_copies_diverged(env)
@@ -229,6 +231,11 @@ impl Attempts {
         self.tried_terms.last().is_some_and(|&term| coverage.is_term_full(env, term))
     }
 
+    /// Returns whether the attempts that reach every lane are over.
+    pub fn has_tried_all_lanes(&self) -> bool {
+        self.attempt_count >= ATTEMPT_LANE_COUNTS.len()
+    }
+
     pub fn restart_backoff(&mut self) {
         (self.attempt_count, self.unexplained_count) = (0, 0);
     }
@@ -270,7 +277,13 @@ impl Attempts {
         let have_lanes_failed = self.have_lanes_failed(destinations);
         // No lane runs before its producer's restart fence is final, so fences need another path.
         let is_from_validator = matches!(entry, Entry::Validator(_));
-        if is_from_validator && (terms.is_empty() || have_lanes_failed) {
+        if destinations.have_all_lanes_failed {
+            // The node may get a rank itself, and needs no message for that.
+            targets.insert(env.tip.local_id);
+        }
+        if destinations.have_all_lanes_failed
+            || is_from_validator && (terms.is_empty() || have_lanes_failed)
+        {
             let proposer_count = PROPOSER_COUNT + self.attempt_count.min(2);
             targets.extend(destinations.proposers.iter().take(proposer_count));
         }

@@ -22,6 +22,9 @@ use crate::environment::Environment;
 const MIN_LIGHT_SENDER_COUNT: usize = 16_384;
 /// The time that an entry may wait for a lane, in network delays.
 const WAIT_DELAY_COUNT: u32 = 5;
+/// The part of a limit that the retries of clients may use while the lanes are full, and otherwise.
+const SATURATED_RETRY_SHARE: f64 = 0.2;
+const RETRY_SHARE: f64 = 0.6;
 /// Rates are measured over a round, and at least over this many network delays.
 const PERIOD_DELAY_COUNT: u32 = 8;
 /// The share of the lanes' capacity from which light senders wait at the producers. A flood of the
@@ -91,6 +94,13 @@ impl Backlog {
         let is_waiting = |id| self.waiting_entries.contains_key(id);
         !self.waiting_entries.is_empty()
             && (self.is_limited() || batch.get_entry_ids(&env.chain_id).iter().any(is_waiting))
+    }
+
+    /// Prolongs the limit, since without it all the retries that wait at clients would enter at once.
+    pub fn record_refused_retry(&mut self, env: &Environment) {
+        if let Some(end_time) = &mut self.limit_end {
+            *end_time = env.get_time() + get_period(env);
+        }
     }
 
     pub fn is_limited(&self) -> bool {
@@ -174,13 +184,13 @@ impl Backlog {
             self.limit_end = Some(now + period);
         }
         self.limit_end.take_if(|end_time| *end_time <= now);
-        let limit = self.is_limited().then(|| self.compute_limit(env));
+        let limit = self.is_limited().then(|| self.compute_limit(env, is_saturated));
         if std::mem::replace(&mut self.has_admission_limit, limit.is_some()) || limit.is_some() {
             env.actions.push(Action::SetAdmissionLimit(limit));
         }
     }
 
-    fn compute_limit(&mut self, env: &Environment) -> AdmissionLimit {
+    fn compute_limit(&mut self, env: &Environment, is_saturated: bool) -> AdmissionLimit {
         let mut sender_bytes = HashMap::<u64, usize>::default();
         for entry in self.waiting_entries.values() {
             *sender_bytes.entry(entry.sender_index).or_default() += entry.weight;
@@ -206,10 +216,15 @@ impl Backlog {
         for &WaitingEntry { sender_index, weight, .. } in self.waiting_entries.values() {
             waiting_bytes[get_class(&self.heavy_senders, sender_index, weight)] += weight;
         }
-        let free_bytes = std::array::from_fn(|class| {
-            let max_bytes = min_bytes + (factor * served_bytes[class] as f64) as usize;
-            max_bytes.saturating_sub(waiting_bytes[class])
-        });
+        let max_bytes = served_bytes.map(|bytes| min_bytes + (factor * bytes as f64) as usize);
+        let free_bytes =
+            std::array::from_fn(|class| max_bytes[class].saturating_sub(waiting_bytes[class]));
+        let retry_share = match env.capacity.has_room(&env.limits, env.get_execution_age()) {
+            false => 0.0,
+            true if is_saturated => SATURATED_RETRY_SHARE,
+            true => RETRY_SHARE,
+        };
+        let reserved_bytes = max_bytes.map(|bytes| ((1.0 - retry_share) * bytes as f64) as usize);
         // Each request copies the limit. A light sender needs no entry, as its excess makes it heavy.
         sender_bytes.retain(|sender_index, _| self.heavy_senders.contains_key(sender_index));
         let waiting_sender_count = sender_bytes.values().filter(|&&bytes| bytes > 0).count();
@@ -220,6 +235,8 @@ impl Backlog {
         });
         AdmissionLimit {
             free_bytes,
+            reserved_bytes,
+            is_for_retries: false,
             heavy_senders: self.heavy_senders.clone(),
             sender_free_bytes: sender_free_bytes.collect(),
             waiting_sender_count,

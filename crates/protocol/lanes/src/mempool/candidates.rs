@@ -176,8 +176,8 @@ impl Candidates {
         }
     }
 
-    /// Returns queued validator transactions for a proposal, with an equal part of `max_bytes` for
-    /// each class. They stay queued, since another proposal may win.
+    /// Returns queued entries for a proposal, with an equal part of `max_bytes` for each class. They
+    /// stay queued, since another proposal may win. Those of accounts wait for a lane if any works.
     pub fn list_entries(
         &self,
         env: &Environment,
@@ -185,8 +185,11 @@ impl Candidates {
         max_bytes: usize,
     ) -> Vec<Entry> {
         let mut queues: Vec<_> = self.classes.values().map(|class| &class.queue).collect();
+        let takes_accounts = coverage.have_all_lanes_failed(env);
         queues.retain(|queue| {
-            matches!(queue.iter_values().next(), Some((_, (_, Entry::Validator(_)))))
+            (queue.iter_values().next()).is_some_and(|(_, (_, entry))| {
+                takes_accounts || matches!(entry, Entry::Validator(_))
+            })
         });
         queues.sort_by_key(|queue| queue.get_weight());
         let (mut entries, mut total_bytes) = (Vec::new(), 0);

@@ -242,6 +242,13 @@ impl Coverage {
             .collect()
     }
 
+    /// Returns whether neither final blocks nor other validators show that any batch can travel.
+    /// Only the proposers' own batches then carry entries.
+    pub fn have_all_lanes_failed(&self, env: &Environment) -> bool {
+        self.activity.have_blocks_omitted_all_terms(env)
+            && self.list_live_terms(env).iter().all(|term| term.producer == env.tip.local_id)
+    }
+
     /// Returns whether more than half of the lanes carry all that they can or many duplicates, or
     /// more than the node verifies, so that a retry would only add load. Faulty producers alone
     /// rarely have that many. While no block replaces the silent lanes, they count as full too.
@@ -260,6 +267,16 @@ impl Coverage {
                 (0..LANE_COUNT).filter(|&lane| self.activity.is_silent(env, lane)).count();
         }
         full_count > LANE_COUNT / 2 || env.get_time() < env.verification_overload_end
+    }
+
+    /// Returns the median load of the lanes with a backlog, if over half of them have one.
+    pub fn find_full_lane_load(&self, env: &Environment) -> Option<f64> {
+        let terms = self.iter_active_terms(env).filter(|(_, progress)| progress.has_backlog);
+        let mut loads = Vec::from_iter(
+            terms.map(|(term, _)| self.activity.get_load(env, term.id.lane as usize)),
+        );
+        loads.sort_unstable_by(f64::total_cmp);
+        (loads.len() > LANE_COUNT / 2).then(|| loads[loads.len() / 2])
     }
 
     fn has_full_standby_term(&self, env: &Environment) -> bool {

@@ -83,6 +83,10 @@ impl Mempool {
         self.producer_fences.remove_entries(ids);
     }
 
+    pub fn record_refused_retry(&mut self, env: &Environment) {
+        self.router.backlog.record_refused_retry(env);
+    }
+
     pub fn set_execution_height(&mut self, height: Height) {
         self.execution_height = height;
     }
@@ -250,10 +254,11 @@ impl Mempool {
                 self.outbox.add_entry(route, entry);
             }
         }
-        if !self.producer.is_producing(env) {
-            if !proposers.is_empty() {
-                self.update_proposer_batch(env, proposers.contains(&local_id));
-            }
+        let is_producing = self.producer.is_producing(env);
+        if !proposers.is_empty() && (!is_producing || self.coverage.have_all_lanes_failed(env)) {
+            self.update_proposer_batch(env, proposers.contains(&local_id));
+        }
+        if !is_producing && !self.coverage.have_all_lanes_failed(env) {
             self.pass_to_successor(env);
         }
         self.producer_fences.relay_entries(env, &self.coverage, &mut self.outbox);

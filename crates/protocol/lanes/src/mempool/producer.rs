@@ -53,7 +53,7 @@ impl Lane {
     }
 
     /// Adds the credit of a scheduled term since the last call. It saves up for two idle intervals.
-    fn update_credit(&mut self, env: &Environment) {
+    fn update_credit(&mut self, env: &Environment, coverage: &Coverage) {
         let (limits, now, pending_bytes) =
             (&env.limits, env.get_time(), self.pending_sizes.iter().sum());
         let fraction = env.capacity.get_producer_fraction(
@@ -61,6 +61,7 @@ impl Lane {
             now,
             pending_bytes,
             env.is_verification_late,
+            coverage.find_full_lane_load(env),
         );
         let elapsed = now - std::mem::replace(&mut self.credit_time, now);
         let compute_credit = |duration| fraction * limits.compute_lane_bytes(duration) as f64;
@@ -118,7 +119,11 @@ impl Lane {
             env.get_max_pending_bytes().checked_sub(used_bytes)?.min(env.limits.max_payload_bytes);
         let mut free_bytes = payload_bytes.checked_sub(LIST_PREFIX_BYTES)?;
         if !term.id.is_standby() {
-            self.update_credit(env);
+            self.update_credit(env, coverage);
+            // Account transactions then stay queued for a proposal. The empty batches go on, and end this.
+            if coverage.have_all_lanes_failed(env) {
+                self.credit_bytes = self.credit_bytes.min(0.0);
+            }
         }
         let ready_bytes = candidates.sum_ready_bytes(env, self.credit_bytes > 0.0);
         if !self.poll_interval(env, term.id, ready_bytes) {

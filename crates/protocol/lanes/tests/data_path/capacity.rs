@@ -57,6 +57,32 @@ fn blocks_keep_coming_at_4_times_the_cpu_capacity_with_long_rounds() {
     assert!(check_burst(start_busy_nodes(24, ROUND_INTERVAL), 4 * CAPACITY) < 3 * ROUND_INTERVAL);
 }
 
+fn check_retries(round_interval: Duration) {
+    let (mut clients, rate) = (start_busy_nodes(24, round_interval), CAPACITY / 2);
+    clients.marks_retries = true;
+    let normal_latency = clients.measure_p99_latency(rate);
+    clients.offer_load(4 * CAPACITY, 15);
+    clients.offer_load(rate, 30);
+    let (retry_count, mut ids) = (clients.refused_entries.len(), Vec::new());
+    ids.extend(clients.offer_load(rate, 20));
+    let retry_rate = (retry_count - clients.refused_entries.len()) / 20;
+    clients.offer_load(rate, 12);
+    let latency = clients.network.compute_p99_latency(&ids);
+    println!("p99 {latency:?} after {normal_latency:?}, retry_rate {retry_rate}");
+    assert!(!clients.refused_entries.is_empty() && retry_rate >= (CAPACITY / 5) as usize);
+    assert!(latency < normal_latency + 6 * SECOND);
+}
+
+#[test]
+fn retries_of_a_burst_displace_no_new_entries_with_short_rounds() {
+    check_retries(SHORT_ROUND);
+}
+
+#[test]
+fn retries_of_a_burst_displace_no_new_entries_with_long_rounds() {
+    check_retries(ROUND_INTERVAL);
+}
+
 /// The first producers have no shortage of their own, so only the duration of a height shows it.
 #[test]
 fn producers_that_are_faster_than_a_quorum_slow_down() {

@@ -15,8 +15,10 @@ pub const ENTRY_BYTES: usize = 850;
 /// Clients that never back off: each uses five nodes, and repeats a refused entry every second.
 pub struct Clients {
     pub network: Network,
+    /// Whether an entry is marked as a retry after five refusals, as by an SDK.
+    pub marks_retries: bool,
     entry_count: usize,
-    pub refused_entries: VecDeque<(Duration, TransactionId, Entry)>,
+    pub refused_entries: VecDeque<(Duration, usize, TransactionId, Entry)>,
 }
 
 impl Clients {
@@ -27,7 +29,7 @@ impl Clients {
         (network.has_votes, network.has_admission_control, network.hedge_count) = (true, true, 4);
         network.has_block_limit = true;
         network.run_for(4 * ROUND_INTERVAL);
-        Self { network, entry_count: 0, refused_entries: VecDeque::new() }
+        Self { network, marks_retries: false, entry_count: 0, refused_entries: VecDeque::new() }
     }
 
     pub fn offer_load(&mut self, rate: u32, duration_seconds: u32) -> Vec<TransactionId> {
@@ -35,7 +37,7 @@ impl Clients {
     }
 
     fn submit_entry(&mut self, interval: Duration) -> TransactionId {
-        let Self { network, entry_count, refused_entries } = self;
+        let Self { network, marks_retries, entry_count, refused_entries } = self;
         *entry_count += 1;
         let entry = create_entry(*entry_count as u32, 0, ENTRY_BYTES);
         let mut transaction = entry.into_transaction().unwrap();
@@ -43,13 +45,17 @@ impl Clients {
         let (entry, node) = (Entry::Account(transaction), network.sample_correct_node());
         let new_id = network.submit_created_entry(node, entry.clone());
         if network.refused_ids.contains(&new_id) {
-            refused_entries.push_back((network.time + SECOND, new_id, entry));
+            refused_entries.push_back((network.time + SECOND, 1, new_id, entry));
         }
-        while let Some((_, id, entry)) = refused_entries.pop_front_if(|held| held.0 <= network.time)
+        while let Some((_, refusal_count, id, entry)) =
+            refused_entries.pop_front_if(|held| held.0 <= network.time)
         {
-            let node = network.sample_correct_node();
-            if !network.admit_entry(node, id, entry.clone()) {
-                refused_entries.push_back((network.time + SECOND, id, entry));
+            let (node, is_retry) =
+                (network.sample_correct_node(), *marks_retries && refusal_count >= 5);
+            if (is_retry && !network.nodes.get_mut(&node).unwrap().permits_retry(&entry))
+                || !network.admit_entry(node, id, entry.clone())
+            {
+                refused_entries.push_back((network.time + SECOND, refusal_count + 1, id, entry));
             }
         }
         network.run_for(interval);

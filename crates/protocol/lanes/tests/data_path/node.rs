@@ -225,6 +225,18 @@ impl Node {
         self.admission_limit.as_mut().is_none_or(|limit| limit.charge_transaction(transaction))
     }
 
+    /// Returns whether the admission limit permits `entry` as a client's retry.
+    pub fn permits_retry(&mut self, entry: &Entry) -> bool {
+        let is_permitted = self.admission_limit.clone().is_none_or(|mut limit| {
+            limit.restrict_to_retries();
+            limit.charge_transaction(&entry.clone().into_transaction().unwrap())
+        });
+        if !is_permitted {
+            self.data_path.record_refused_retry();
+        }
+        is_permitted
+    }
+
     /// Returns the verified batches of `term` that are not final, ascending.
     pub fn list_pending_batches(&self, term: &Term) -> Vec<Arc<LaneBatch>> {
         let batches = self.batches.values().map(|(_, batch)| batch).filter(|batch| {

@@ -28,11 +28,13 @@ impl Mempool {
     pub(crate) fn admit_transactions(
         &self,
         encoded_transactions: &[EncodedTransaction],
+        is_retry: bool,
         find_statuses: impl Fn(&[ReceiptQuery]) -> ReadResult<Vec<TransactionStatus>>,
     ) -> ReadResult<Vec<SubmitResult>> {
         let mut results = Vec::new();
         let (mut result_indices, mut entries) = (Vec::new(), Vec::new());
-        let (mut verification_count, mut limit) = (0, self.admission_limit.lock().clone());
+        let (mut verification_count, mut limit) =
+            (0, self.copy_limit(encoded_transactions, is_retry));
         for (index, encoded) in encoded_transactions.iter().enumerate() {
             let mut result =
                 SubmitResult { id: None, status: TransactionStatus::Refused, error: None };

@@ -6,7 +6,7 @@ mod overload;
 mod pending;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use dervanta_lanes::AdmissionLimit;
 use dervanta_types::{ChainId, Transaction, TransactionId};
@@ -34,6 +34,7 @@ pub struct Mempool {
     verification_pool: Arc<rayon::ThreadPool>,
     admission_limit: Mutex<Option<AdmissionLimit>>,
     overload_refusal_count: AtomicU64,
+    has_refused_retry: AtomicBool,
     /// `None` without a consensus driver.
     delivery_report: Mutex<Option<DeliveryReport>>,
 }
@@ -52,6 +53,7 @@ impl Mempool {
             verification_pool,
             admission_limit: Mutex::default(),
             overload_refusal_count: AtomicU64::new(0),
+            has_refused_retry: AtomicBool::new(false),
             delivery_report: Mutex::default(),
         }
     }

@@ -32,6 +32,24 @@ impl Mempool {
         *self.admission_limit.lock() = limit;
     }
 
+    /// Returns whether the limit has refused a client's retry since the last call.
+    pub fn take_retry_refusal(&self) -> bool {
+        self.has_refused_retry.swap(false, Ordering::Relaxed)
+    }
+
+    /// Returns the limit for a request with `transactions`. An urgent purchase counts as new.
+    pub(super) fn copy_limit(
+        &self,
+        transactions: &[EncodedTransaction],
+        is_retry: bool,
+    ) -> Option<AdmissionLimit> {
+        let mut limit = self.admission_limit.lock().clone()?;
+        if is_retry && !self.flag_urgent_purchases(transactions).contains(&true) {
+            limit.restrict_to_retries();
+        }
+        Some(limit)
+    }
+
     /// Returns the number of transactions that admission has refused in an overload.
     pub fn count_overload_refusals(&self) -> u64 {
         self.overload_refusal_count.load(Ordering::Relaxed)
@@ -55,8 +73,13 @@ impl Mempool {
             return Ok(transaction);
         }
         self.overload_refusal_count.fetch_add(1, Ordering::Relaxed);
-        let message = "most lanes are full, and the node's backlog is at its limit".to_owned();
-        Err(self.head.create_error(ErrorCode::Overloaded, message))
+        let message = if limit.as_ref().is_some_and(AdmissionLimit::is_for_retries) {
+            self.has_refused_retry.store(true, Ordering::Relaxed);
+            "retries exceed the spare capacity of the lanes"
+        } else {
+            "most lanes are full, and the node's backlog is at its limit"
+        };
+        Err(self.head.create_error(ErrorCode::Overloaded, message.to_owned()))
     }
 
     /// Subtracts `transaction` from the limit, and returns whether it was within that.

@@ -128,6 +128,7 @@ impl TransactionService for ProofService {
     fn submit_transactions(
         &self,
         transactions: &[EncodedTransaction],
+        is_retry: bool,
         access: Access,
     ) -> ReadResult<SubmitResponse> {
         let height = self.head.get_visible_height();
@@ -135,7 +136,7 @@ impl TransactionService for ProofService {
             true => TransactionStatus::Pending,
             false => finding.get_status(),
         };
-        let results = self.mempool.admit_transactions(transactions, |queries| {
+        let results = self.mempool.admit_transactions(transactions, is_retry, |queries| {
             Ok(self.find_outcomes(queries, access, None)?.iter().map(get_status).collect())
         })?;
         Ok(SubmitResponse { height, results })

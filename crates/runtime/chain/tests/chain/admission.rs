@@ -154,8 +154,11 @@ async fn admits_nothing_if_the_status_of_an_old_transaction_requires_the_disk() 
     let batch = [old, fixture.sign_transfer(0, 150, 2)];
     let encoded = batch.each_ref().map(EncodedTransaction::from);
 
-    let result =
-        node.chain.create_backend().transactions.submit_transactions(&encoded, Access::MemoryOnly);
+    let result = node.chain.create_backend().transactions.submit_transactions(
+        &encoded,
+        false,
+        Access::MemoryOnly,
+    );
     assert!(matches!(result, Err(ReadError::RequiresDisk)), "{result:?}");
     assert!(node.submitted_ids.lock().is_empty());
     assert_eq!(node.api.submit_transactions(&batch).await, Ok(vec![Applied, Pending]));
@@ -315,7 +318,7 @@ async fn applies_blocks_while_a_bond_request_awaits_its_verification() {
 
     let (chain, (sender, receiver)) = (node.chain.clone(), mpsc::channel());
     let submission = std::thread::spawn(move || {
-        chain.create_backend().transactions.submit_transactions(&[bond], Access::Disk).ok()
+        chain.create_backend().transactions.submit_transactions(&[bond], false, Access::Disk).ok()
     });
     std::thread::spawn(move || sender.send(node.commit_empty_blocks(20).len()));
     assert_eq!(receiver.recv_timeout(Duration::from_secs(60)), Ok(20));

@@ -65,7 +65,7 @@ async fn refusal_states_the_height_at_which_the_sender_did_not_exist() {
         chain
             .create_backend()
             .transactions
-            .submit_transactions(&[EncodedTransaction::from(&transaction)], Access::Disk)
+            .submit_transactions(&[EncodedTransaction::from(&transaction)], false, Access::Disk)
             .unwrap()
     });
     yield_to_requests().await;
@@ -152,6 +152,6 @@ async fn errors_and_refusals_state_a_certified_height() {
     }
     let transaction = EncodedTransaction::from(&fixture.sign_transfer(4, 9, 1));
     let service = node.chain.create_backend().transactions;
-    let response = service.submit_transactions(&[transaction], Access::Disk).unwrap();
+    let response = service.submit_transactions(&[transaction], false, Access::Disk).unwrap();
     assert_eq!(response.results[0].error.as_ref().unwrap().height, Height(2));
 }

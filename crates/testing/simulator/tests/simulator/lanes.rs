@@ -179,31 +179,26 @@ fn heights_become_final_while_no_lane_message_arrives() -> TestResult {
 
 /// View 3 is the first recovery view.
 #[test]
-fn heights_end_by_view_3_and_no_transaction_is_lost_while_no_lane_message_arrives() -> TestResult {
+fn heights_end_by_view_3_and_transactions_execute_while_no_lane_message_arrives() -> TestResult {
     let mut config = SimulationConfig::new(8, 7);
     config.parameters.round_interval_ms = 10;
     let (mut simulation, height) = start_network(&config)?;
     drop_messages(&mut simulation, &[MessageClass::Lane]);
     restart_nodes(&mut simulation, 0..7);
-    let (submission_height, mut ids) = (Height(height.0 + 20), Vec::new());
-    for height in (height.0..=height.0 + 24).map(Height) {
+    let (submission_height, mut pending_ids) = (Height(height.0 + 20), Vec::new());
+    for height in (height.0..=submission_height.0 + MAX_EXPIRY_DISTANCE).map(Height) {
         run_to_height(&mut simulation, height)?;
         let view = simulation.get_final_block(height).unwrap().certificate.vote.view;
         assert!(view <= View(3), "height {height} is final in {view:?}");
         if height == submission_height {
-            ids.extend((0..7).map(|index| simulation.submit_transaction(index).unwrap()));
+            pending_ids.extend((0..7).map(|index| simulation.submit_transaction(index).unwrap()));
         }
-    }
-    // Only lanes carry account transactions, so their entry nodes must still hold them.
-    simulation.apply_fault(Fault::HealNetwork);
-    for offset in 0..=MAX_EXPIRY_DISTANCE {
-        run_to_height(&mut simulation, Height(submission_height.0 + offset))?;
-        ids.retain(|id| simulation.get_receipt_height(id).is_none());
-        if ids.is_empty() {
+        pending_ids.retain(|id| simulation.get_receipt_height(id).is_none());
+        if height >= submission_height && pending_ids.is_empty() {
             break;
         }
     }
-    assert!(ids.is_empty(), "the transactions {ids:?} have expired");
+    assert!(pending_ids.is_empty(), "the transactions {pending_ids:?} have expired");
     Ok(())
 }
 
