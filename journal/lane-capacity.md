@@ -35,7 +35,23 @@ These are simulated in the lanes' test network, with 24 nodes whose median can p
 - **Acting only at the end of a height.** The feedback took two heights, in which producers published 20 s of work. They now stop once the height in progress is slow and busy.
 - **Cutting to the throughput after two overdue heights.** Faulty proposers then got 12% of a steady load refused.
 - **Waiting for overdue heights when the producers are fast.** They had published 100 s of work by then. Omitted batches show it one height earlier.
+- **Brakes at each producer alone.** The two fastest of eight took over the load of the others, and published 20 s of work within one height. A producer now stays near the load of the lanes that have a backlog.
+- **Growth for each height.** With short rounds, the capacity doubled before an excess could show.
+
+## Real processes
+
+These are single runs of `d0235e39` and `ff5317c1` side by side, with emulated links, on cores that the nodes saturate. The builds had no LTO, and up to 14% of the packets were late.
+
+| Set-up | `ff5317c1` | `d0235e39` |
+| --- | --- | --- |
+| 40 nodes on 3 cores, 5 s rounds, 5,000 tx/s for 20 s, then 800 for 80 s | 4 blocks and 677 receipts a second after the burst, with gaps of 38 s | 17 blocks and 1,318 receipts a second, with gaps of 8 s |
+| The same: standby terms after the burst; block bytes for each receipt | 71; 136 | 0; 97 |
+| 32 nodes on 3 cores, 500 ms rounds, 800 tx/s, paused producers: p99 | 6.3 s | 4.9 s |
+
+## Retries of clients
+
+In that run the p99 had not recovered after 80 s, because the clients still retried the burst, and the lanes served them like new transactions. A marked retry now gets only a part of a node's backlog, and none while the node is busy and late. In the simulation, the p99 of new entries fell from infinite to 3.8 s with 500 ms rounds and 8.3 s with 5 s rounds, while the retries took the remaining capacity. A smaller part of the backlog alone did not suffice: the retries still drove the capacity into slow heights.
 
 ## Cost
 
-The first estimate can be half of the real capacity, which then takes about four heights to return. A faulty producer ignores the capacity, and can still fill its window. An entry waits twice as long for a full lane before it tries another.
+The first estimate can be half of the real capacity, which then takes about four heights to return. A faulty producer ignores the capacity, and can still fill its window. Retries drain more slowly, so more of a large burst expires. An entry waits twice as long for a full lane before it tries another.

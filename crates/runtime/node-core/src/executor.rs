@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use dervanta_chain::{Chain, ChainWriter, VerifiedSnapshot};
 use dervanta_consensus::Input;
+use dervanta_lanes::LaneRequest;
 use dervanta_types::{FinalBlock, TransactionId};
 use tracing::info;
 
@@ -105,6 +106,9 @@ impl Executor {
         let tip = Box::new(self.inputs.build_tip(&state));
         self.post_lane_input(dervanta_lanes::Input::Executed { tip, included_ids });
         host.post_replica_input(Input::Executed(context));
+        self.chain.mempool.drop_unusable_transactions(|ids| {
+            self.post_lane_input(dervanta_lanes::Input::Request(LaneRequest::Withdraw(ids)));
+        });
         if self.duties.needs_heartbeat(&state.membership) {
             host.post_replica_input(Input::HeartbeatRequested);
         }

@@ -231,11 +231,6 @@ impl Attempts {
         self.tried_terms.last().is_some_and(|&term| coverage.is_term_full(env, term))
     }
 
-    /// Returns whether the attempts that reach every lane are over.
-    pub fn has_tried_all_lanes(&self) -> bool {
-        self.attempt_count >= ATTEMPT_LANE_COUNTS.len()
-    }
-
     pub fn restart_backoff(&mut self) {
         (self.attempt_count, self.unexplained_count) = (0, 0);
     }

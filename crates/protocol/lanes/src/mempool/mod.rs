@@ -79,7 +79,7 @@ impl Mempool {
     }
 
     pub fn withdraw_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
-        self.router.remove_entries(env, ids);
+        self.router.discard_entries(env, ids);
         self.producer_fences.remove_entries(ids);
     }
 

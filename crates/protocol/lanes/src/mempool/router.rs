@@ -24,18 +24,9 @@ const MAX_LATENCY_DELAY_COUNT: u32 = 8;
 /// A lane goes last for this many network delays after a retry in another lane has overtaken it.
 const AVOIDANCE_DELAY_COUNT: u32 = 30;
 
-/// The node's own heartbeats and key setup go before its clients' transactions. Those that every lane
-/// has ignored go last, since they can probably not execute, and would use up the budget of the others.
-fn queue_entry(
-    queue: &mut FairQueue<u64, TransactionId>,
-    id: TransactionId,
-    entry: &Entry,
-    attempts: &Attempts,
-) {
-    let priority = match entry {
-        Entry::Validator(_) => 0,
-        Entry::Account(_) => 1 + u64::from(attempts.has_tried_all_lanes()),
-    };
+/// The node's own heartbeats and key setup go before its clients' transactions.
+fn queue_entry(queue: &mut FairQueue<u64, TransactionId>, id: TransactionId, entry: &Entry) {
+    let priority = u64::from(matches!(entry, Entry::Account(_)));
     queue.push_value(get_sender_index(entry), priority, entry.get_weight(), id);
 }
 
@@ -102,7 +93,7 @@ impl Router {
             self.discard_entries(env, &[id]);
         }
         self.entries.entry(id).and_modify(|held| held.period = period).or_insert_with(|| {
-            queue_entry(&mut self.new_ids, id, &entry, &Attempts::default());
+            queue_entry(&mut self.new_ids, id, &entry);
             if !coverage.covers_entry(env, &id) {
                 let (index, weight) = (get_sender_index(&entry), entry.get_weight());
                 self.backlog.add_entry(env.get_time(), id, index, weight);
@@ -132,7 +123,8 @@ impl Router {
         }
     }
 
-    fn discard_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
+    /// Removes entries that no block has included, and that must therefore raise no limit.
+    pub fn discard_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
         ids.iter().for_each(|id| self.backlog.discard_entry(id));
         self.remove_entries(env, ids);
     }
@@ -354,7 +346,7 @@ impl Router {
             if let Some(deadline) = held.deadline.take() {
                 self.timers.remove(&(deadline, held.arrival_index, id));
             }
-            queue_entry(&mut self.new_ids, id, &held.entry, &held.attempts);
+            queue_entry(&mut self.new_ids, id, &held.entry);
         }
     }
 
@@ -370,7 +362,7 @@ impl Router {
         held.deadline = None;
         let queue =
             if held.attempts.has_started() { &mut self.retry_ids } else { &mut self.new_ids };
-        queue_entry(queue, id, &held.entry, &held.attempts);
+        queue_entry(queue, id, &held.entry);
         held
     }
 

@@ -57,6 +57,7 @@ impl Mempool {
         let known_statuses = find_statuses(&known_queries)?;
         let (signer_state, signer_basis) = self.head.read_state_with_basis();
         let signed_entries = resolve_signers(&signer_state, &entries);
+        let key_height = signer_state.tip.height;
         drop(signer_state);
         let verified_ids = self.verification_pool.install(|| verify_entries(&signed_entries));
 
@@ -86,7 +87,8 @@ impl Mempool {
                     continue;
                 }
             };
-            match self.admit_transaction(&state, basis, &mut pending, id, transaction, obstacle) {
+            let signed = (id, transaction, key_height);
+            match self.admit_transaction(&state, basis, &mut pending, signed, obstacle) {
                 Ok(Admission::New) => new_transactions.push((id, transaction.clone())),
                 Ok(Admission::AlreadyPending) => {}
                 Ok(Admission::Decided) => {
@@ -195,13 +197,13 @@ impl Mempool {
         }
     }
 
+    /// Decides on a transaction whose signatures the keys of `key_height` have verified.
     fn admit_transaction(
         &self,
         state: &ChainState,
         basis: AnswerBasis,
         pending: &mut PendingSet,
-        id: TransactionId,
-        transaction: &Transaction,
+        (id, transaction, key_height): (TransactionId, &Transaction, Height),
         purchase_obstacle: Option<&str>,
     ) -> Result<Admission, ApiError> {
         let parameters = state.get_parameters();
@@ -211,6 +213,7 @@ impl Mempool {
         if pending.contains_id(&id) {
             // The pending copy may have the signature of a replaced key.
             let may_differ = has_changed_key(state, transaction);
+            pending.renew_signatures(&id, key_height);
             return Ok(if may_differ { Admission::New } else { Admission::AlreadyPending });
         }
         if let Some(obstacle) = purchase_obstacle
@@ -235,7 +238,7 @@ impl Mempool {
             return Err(basis.create_error(ErrorCode::InsufficientFee, message));
         }
 
-        if !pending.insert_transaction(id, transaction, fee, now_ms) {
+        if !pending.insert_transaction(id, transaction, fee, now_ms, key_height) {
             let message = format!(
                 "the node is at its limit of {MAX_PENDING_COUNT} pending transactions or \
                  {MAX_PENDING_BYTES} pending bytes"

@@ -24,7 +24,7 @@ use crate::head::ChainHead;
 /// [`EntryVerifier`](crate::EntryVerifier) rejects such a transaction, and the data path drops it at its expiry.
 pub type SubmitCallback = Box<dyn Fn(Vec<(TransactionId, Transaction)>) + Send + Sync>;
 
-/// Admits transactions, and accounts for them until they are final or expired.
+/// Admits transactions, and accounts for them until they are final, expired or unusable.
 pub struct Mempool {
     chain_id: ChainId,
     head: Arc<ChainHead>,
@@ -62,6 +62,17 @@ impl Mempool {
     pub(crate) fn lock_pending(&self) -> (Arc<ChainState>, MutexGuard<'_, PendingSet>) {
         let pending = self.pending.lock();
         (self.head.read_state(), pending)
+    }
+
+    /// Drops the pending transactions that the next block could not execute. Call it after each block.
+    ///
+    /// `withdraw` gets their IDs before any of them can be admitted again, and must not block.
+    pub fn drop_unusable_transactions(&self, withdraw: impl FnOnce(Vec<TransactionId>)) {
+        let (state, mut pending) = self.lock_pending();
+        let ids = pending.remove_unusable(&state);
+        if !ids.is_empty() {
+            withdraw(ids);
+        }
     }
 
     pub(crate) fn is_pending(&self, id: &TransactionId) -> bool {

@@ -1,31 +1,46 @@
-//! The transactions that this node has admitted, until they are final or expired.
+//! The transactions that this node has admitted, until they are final, expired or unusable.
 
 use std::collections::HashMap;
 
 use dervanta_lanes::HoldPeriod;
-use dervanta_ledger::Ledger;
+use dervanta_ledger::{Charge, Ledger};
 use dervanta_state::State;
-use dervanta_types::{Amount, BlockResults, Transaction, TransactionId};
+use dervanta_types::{Amount, BlockResults, Height, Transaction, TransactionId};
 
 /// Maximum number of pending transactions.
 pub const MAX_PENDING_COUNT: usize = 65_536;
 /// Maximum total encoded size of the pending transactions.
 pub const MAX_PENDING_BYTES: usize = 16 << 20;
 
-/// A payer with at most this much pending may exceed both limits by a quarter, so that accounts
+/// A payer that would have at most this much pending may exceed both limits by a quarter, so that accounts
 /// which fill the set do not get others refused.
 const MAX_LIGHT_PAYER_BYTES: usize = 1024;
 /// A payer with at most this multiple of its recently included bytes more may exceed them by an
 /// eighth. An account can fill the set with transactions that never execute, which earn nothing.
 const INCLUDED_BYTES_FACTOR: usize = 3;
 
-/// The data path holds the transaction itself; this is only what admission accounts for.
 struct PendingEntry {
+    transaction: Transaction,
+    /// Height of the state whose keys verified its signatures.
+    key_height: Height,
+    /// Its position among all admitted transactions.
+    admission_index: u64,
     /// The queue index of the paying account or grant.
     payer: u64,
     fee: Amount,
     period: HoldPeriod,
     weight: u32,
+}
+
+impl PendingEntry {
+    /// Returns what the block after `state` would charge, unless the entry is revoked, unpaid or
+    /// underpriced there. A purchase for a closed draw stays, since its failure receipt ends the wait.
+    fn compute_charge(&self, id: &TransactionId, state: &State) -> Option<Charge> {
+        let (ledger, body) = (&state.ledger, &self.transaction.body);
+        ledger.check_grant(body, state.tip.timestamp_ms).ok()?;
+        let charge = ledger.check_transaction(state.get_parameters(), id, &self.transaction).ok();
+        charge.filter(|_| !ledger.get_key_records().has_stale_signer(body, self.key_height))
+    }
 }
 
 /// The sums over one payer's entries.
@@ -42,6 +57,7 @@ pub(crate) struct PendingSet {
     /// The size of each payer's entries that blocks have included. Each later block halves it.
     included_bytes: HashMap<u64, usize>,
     weight: usize,
+    admission_count: u64,
 }
 
 impl PendingSet {
@@ -64,9 +80,10 @@ impl PendingSet {
         transaction: &Transaction,
         fee: Amount,
         admission_ms: u64,
+        key_height: Height,
     ) -> bool {
         let (payer, weight) = (transaction.body.get_queue_index(), transaction.body.get_weight());
-        let payer_bytes = self.payers.get(&payer).map_or(0, |total| total.weight);
+        let payer_bytes = self.payers.get(&payer).map_or(0, |total| total.weight) + weight;
         let earned_bytes = INCLUDED_BYTES_FACTOR * self.included_bytes.get(&payer).unwrap_or(&0);
         let eighth_count = match payer_bytes.saturating_sub(MAX_LIGHT_PAYER_BYTES) {
             0 => 10,
@@ -79,12 +96,60 @@ impl PendingSet {
             return false;
         }
         let period = HoldPeriod::new(admission_ms, transaction.body.expiry);
-        self.entries.insert(id, PendingEntry { payer, fee, period, weight: weight as u32 });
+        self.admission_count += 1;
+        let (transaction, admission_index) = (transaction.clone(), self.admission_count);
+        let entry = PendingEntry {
+            transaction,
+            key_height,
+            admission_index,
+            payer,
+            fee,
+            period,
+            weight: weight as u32,
+        };
+        self.entries.insert(id, entry);
         let total = self.payers.entry(payer).or_default();
         total.fee += u128::from(fee.0);
         total.weight += weight;
         self.weight += weight;
         true
+    }
+
+    /// Records that the pending transaction `id` has signatures by the keys of `key_height`.
+    pub fn renew_signatures(&mut self, id: &TransactionId, key_height: Height) {
+        if let Some(entry) = self.entries.get_mut(id) {
+            entry.key_height = entry.key_height.max(key_height);
+        }
+    }
+
+    /// Removes the transactions that no producer would take after `state`, and returns their IDs. Of a
+    /// payer that cannot pay for all, the oldest stay.
+    ///
+    /// The states that a lagging node passes precede an admission, and say nothing about it.
+    pub fn remove_unusable(&mut self, state: &State) -> Vec<TransactionId> {
+        let (mut ids, mut uncovered_charges) = (Vec::new(), Vec::new());
+        for (id, entry) in self.entries.iter().filter(|(_, entry)| entry.period.has_started()) {
+            match entry.compute_charge(id, state) {
+                None => ids.push(*id),
+                Some(charge) if self.sum_fees(entry.payer) > charge.balance.0.into() => {
+                    uncovered_charges.push((entry.admission_index, *id, entry.payer, charge));
+                }
+                Some(_) => {}
+            }
+        }
+        uncovered_charges.sort_unstable_by_key(|&(admission_index, ..)| admission_index);
+        let mut balances = HashMap::new();
+        for (_, id, payer, Charge { fee, balance, .. }) in uncovered_charges {
+            let balance = balances.entry(payer).or_insert(balance.0);
+            match balance.checked_sub(fee.0) {
+                Some(remainder) => *balance = remainder,
+                None => ids.push(id),
+            }
+        }
+        ids.sort_unstable();
+        let removed = ids.iter().filter_map(|id| self.entries.remove(id)).collect();
+        self.release_entries(removed);
+        ids
     }
 
     /// Removes the transactions that the block included.
@@ -135,9 +200,7 @@ impl PendingSet {
 #[cfg(test)]
 mod tests {
     use dervanta_crypto::Ed25519Signature;
-    use dervanta_types::{
-        AccountId, Created, Height, Operation, Outcome, Receipt, TransactionBody,
-    };
+    use dervanta_types::{AccountId, Created, Operation, Outcome, Receipt, TransactionBody};
 
     use super::*;
 
@@ -152,7 +215,7 @@ mod tests {
             id[..8].copy_from_slice(&(index as u64).to_le_bytes());
             TransactionId(id)
         });
-        ids.filter(|&id| set.insert_transaction(id, &transaction, fee, 0)).collect()
+        ids.filter(|&id| set.insert_transaction(id, &transaction, fee, 0, Height(0))).collect()
     }
 
     #[test]
@@ -168,5 +231,16 @@ mod tests {
         }
         assert_eq!(insert_transactions(&mut set, 1, 20_000).len(), MAX_PENDING_COUNT / 8);
         assert_eq!(insert_transactions(&mut set, 2, 1).len(), 1);
+    }
+
+    #[test]
+    fn large_transaction_of_a_new_payer_gets_no_reserve() {
+        let mut set = PendingSet::default();
+        insert_transactions(&mut set, 0, MAX_PENDING_COUNT);
+        let operation = Operation::MintItem { name: "0".repeat(MAX_LIGHT_PAYER_BYTES) };
+        let body = TransactionBody::new(AccountId(1), Height(60), 0, Amount(1), operation);
+        let (id, transaction) =
+            (TransactionId([9; 32]), Transaction::new(body, Ed25519Signature([0; 64])));
+        assert!(!set.insert_transaction(id, &transaction, Amount(1), 0, Height(0)));
     }
 }

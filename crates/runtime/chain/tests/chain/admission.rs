@@ -327,3 +327,71 @@ async fn applies_blocks_while_a_bond_request_awaits_its_verification() {
     let response = submission.join().unwrap().unwrap();
     assert_eq!(response.results[0].status, Pending, "{response:?}");
 }
+
+#[tokio::test]
+async fn drops_the_newest_transactions_that_a_balance_no_longer_covers() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let transactions =
+        [(0, 1), (0, 2), (2, 1)].map(|(sender, amount)| fixture.sign_transfer(sender, 9, amount));
+    let ids = transactions.each_ref().map(|transaction| fixture.create_query(transaction).id);
+    assert_eq!(node.api.submit_transactions(&transactions).await, Ok(vec![Pending; 3]));
+    node.commit_empty_blocks(1);
+    assert_eq!(node.drop_unusable_transactions(), []);
+
+    for (fee_count, expected_id) in [(1, ids[1]), (0, ids[0])] {
+        let state = node.chain.head.read_state();
+        let charge =
+            state.ledger.check_transaction(state.get_parameters(), &ids[0], &transactions[0]);
+        let (fee, balance) = charge.map(|charge| (charge.fee.0, charge.balance.0)).unwrap();
+        drop(state);
+        node.commit_transactions(&[fixture.sign_transfer(0, 9, balance - (1 + fee_count) * fee)]);
+        assert_eq!(node.drop_unusable_transactions(), [expected_id]);
+    }
+
+    let operation = Operation::Transfer { recipient: AccountId(0), amount: Amount(100) };
+    node.commit_transactions(&[fixture.sign_operation(1, 9, operation)]);
+    assert_eq!(node.api.submit_transactions(&transactions).await, Ok(vec![Pending; 3]));
+    assert_eq!(node.submitted_ids.lock()[3..], ids[..2], "a dropped transaction is routed again");
+}
+
+/// The blocks that a lagging node executes precede the submission, so a later one may hold a deposit.
+#[tokio::test]
+async fn drops_no_transaction_for_a_block_that_is_older_than_its_admission() {
+    let fixture = Fixture::with_round_interval(1);
+    let mut node = fixture.start_node().await;
+    let (start_ms, transaction) =
+        (dervanta_types::clock::get_unix_time_ms(), fixture.sign_transfer(0, 9, 1));
+    node.commit_empty_blocks(1);
+    let tip_ms = node.chain.head.read_state().tip.timestamp_ms.max(start_ms);
+    while dervanta_types::clock::get_unix_time_ms() < tip_ms + 10 {
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(
+        node.api.submit_transactions(std::slice::from_ref(&transaction)).await,
+        Ok(vec![Pending])
+    );
+    let (state, id) = (node.chain.head.read_state(), fixture.create_query(&transaction).id);
+    let charge = state.ledger.check_transaction(state.get_parameters(), &id, &transaction).unwrap();
+    drop(state);
+    let transfer = fixture.sign_transfer(0, 9, charge.balance.0 - charge.fee.0);
+    node.apply_block(&node.build_block(&[transfer], tip_ms + 1));
+    assert_eq!(node.drop_unusable_transactions(), []);
+    node.commit_empty_blocks(1);
+    assert_eq!(node.drop_unusable_transactions(), [id]);
+}
+
+#[tokio::test]
+async fn reports_that_the_limit_has_refused_a_retry() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node().await;
+    node.chain.mempool.set_admission_limit(Some(Default::default()));
+    for (amount, path) in [(1, "/v1/transactions"), (2, "/v1/transactions?retry=true")] {
+        let request =
+            SubmitRequest { transactions: vec![(&fixture.sign_transfer(0, 9, amount)).into()] };
+        let response =
+            send_request::<SubmitResponse>(node.api.build_post(path).json(&request)).await;
+        assert_eq!(response.err(), Some((429, Overloaded)));
+        assert_eq!(node.chain.mempool.take_retry_refusal(), amount == 2);
+    }
+}

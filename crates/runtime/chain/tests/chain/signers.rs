@@ -157,6 +157,7 @@ async fn scoped_key_has_its_own_queue_and_its_revocation_invalidates_no_batch() 
     assert_eq!(node.api.submit_transactions(&block).await, Ok(vec![Pending; 2]));
     node.commit_transactions(&block);
     assert_eq!(node.api.submit_transactions(&block).await, Ok(vec![Applied; 2]));
+    assert_eq!(node.drop_unusable_transactions(), [fixture.create_query(&transfers[1]).id]);
     assert!(node.chain.verifier.verify_batch(&build_batch(&transfers[2]), Height(2)));
     assert_eq!(node.chain.verifier.check_entries(&entries, Height(2)), [EntryVerdict::Unusable]);
     assert_eq!(node.api.submit_transactions(&transfers[2..]).await, Err((400, InvalidSignature)));
@@ -184,4 +185,24 @@ async fn producer_refuses_a_grant_between_its_expiry_and_its_removal() {
     node.apply_block(&node.build_block(&[], expiry_time_ms));
     assert!(node.chain.head.read_state().ledger.get_grant(GrantId(0)).is_some());
     assert_eq!(node.chain.verifier.check_entries(&entries, Height(2)), [EntryVerdict::Unusable]);
+}
+
+#[tokio::test]
+async fn key_change_drops_the_pending_transactions_that_the_new_key_has_not_signed() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    let (transfers, new_key) =
+        ([1, 2].map(|amount| fixture.sign_transfer(0, 9, amount)), get_account_key(NEW_KEY_INDEX));
+    assert_eq!(node.api.submit_transactions(&transfers).await, Ok(vec![Pending; 2]));
+    let public_key = new_key.get_public_key();
+    let change = Operation::ChangeKey { public_key };
+    node.commit_transactions(&[sign_group(
+        &fixture,
+        change,
+        &[Cosigner::Key(public_key)],
+        NEW_KEY_INDEX,
+    )]);
+    let current = transfers[1].body.clone().sign(&fixture.genesis.chain_id, &new_key);
+    assert_eq!(node.api.submit_transactions(&[current]).await, Ok(vec![Pending]));
+    assert_eq!(node.drop_unusable_transactions(), [fixture.create_query(&transfers[0]).id]);
 }

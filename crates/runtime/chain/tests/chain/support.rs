@@ -197,6 +197,13 @@ impl Node {
         (0..count).map(|_| self.commit_transactions(&[])).collect()
     }
 
+    /// Returns the IDs of the pending transactions that the node drops after its newest block.
+    pub fn drop_unusable_transactions(&self) -> Vec<TransactionId> {
+        let mut dropped_ids = Vec::new();
+        self.chain.mempool.drop_unusable_transactions(|ids| dropped_ids = ids);
+        dropped_ids
+    }
+
     pub fn certify_state(&self) {
         let (statement, group_id) = {
             let state = self.chain.head.read_state();
