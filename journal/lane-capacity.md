@@ -19,14 +19,14 @@ Producers pace their lanes to a [capacity](../docs/spec/lanes.md#capacity) that 
 
 ## Results
 
-These are simulated in the lanes' test network, with 24 nodes whose median can process 400 entries a second, and a quorum 355. Clients offer 1,600 for 30 s, and then 240. The tests are in `tests/data_path/capacity.rs`. The figures before the fix are from an earlier form of the CPU model, with one queue instead of time slices.
+These are simulated in the lanes' test network, with 24 nodes whose median can process 400 entries a second, and a quorum 355. Clients offer 1,600 for 40 s, and then 240. The tests are in `tests/data_path/capacity.rs`. The figures before the fix are from an earlier form of the CPU model, with one queue instead of time slices, and from the last 20 s of a burst of 30 s. That interval gave 163 to 405 after the fix, depending on the time of one large block, so the test now counts the whole burst.
 
-| Round | Goodput in the last 20 s of the burst | Longest height | p99 from 30 s after it |
+| Round | Goodput in the burst | Longest height | p99 from 30 s after it |
 | --- | --- | --- | --- |
 | 500 ms, before | 0 | 26.5 s | Infinite |
-| 500 ms | 301 | 5.4 s | 1.1 s, as usual |
+| 500 ms | 319 | 5.4 s | 1.1 s, as usual |
 | 5 s, before | 0 | 30.1 s | Infinite |
-| 5 s | 401 | 9.0 s | 5.2 s, as usual |
+| 5 s | 342 | 10.8 s | 5.3 s, as usual |
 
 ## What failed
 

@@ -29,15 +29,17 @@ fn find_longest_height(clients: &Clients) -> Duration {
 fn check_burst(mut clients: Clients, burst_rate: u32) -> Duration {
     let rate = CAPACITY * 3 / 5;
     let normal_latency = clients.measure_p99_latency(rate);
-    clients.offer_load(burst_rate, 10);
-    let goodput = clients.measure_goodput(burst_rate);
+    // The first blocks of the burst hold 15 s of work, so no shorter interval is representative.
+    let start_count = clients.network.latencies.len();
+    clients.offer_load(burst_rate, 40);
+    let goodput = (clients.network.latencies.len() - start_count) / 40;
     clients.refused_entries.clear();
     clients.offer_load(rate, 30);
     let latency = clients.measure_p99_latency(rate);
     let (height_duration, network) = (find_longest_height(&clients), &clients.network);
     let copy_percent = 100 * network.final_entry_count / network.latencies.len();
     println!(
-        "p99 {latency:?} after {normal_latency:?}, longest height {height_duration:?}, \
+        "goodput {goodput}, p99 {latency:?} after {normal_latency:?}, longest height {height_duration:?}, \
          copy_percent {copy_percent}, {} standby terms",
         network.standby_terms.len()
     );
