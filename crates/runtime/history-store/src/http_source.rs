@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use dervanta_http_client::{RequestError, create_http_client_builder, read_body_within};
-use reqwest::header::RANGE;
+use dervanta_types::clock::get_unix_time_ms;
+use reqwest::header::{CACHE_CONTROL, HeaderMap, HeaderValue, RANGE};
 use reqwest::{Client, Response, StatusCode, Url};
 use tokio::runtime::Handle;
 
@@ -21,6 +22,8 @@ pub struct HttpSource {
     base_url: Url,
     client: Client,
     runtime: Handle,
+    /// The query that repeats a request for an absent object. No cache has seen it before.
+    revalidation_token: Option<String>,
 }
 
 impl HttpSource {
@@ -30,7 +33,14 @@ impl HttpSource {
             return Err(HistoryStoreError::InvalidUrl);
         }
         let builder = create_http_client_builder().no_gzip();
-        Ok(Self { base_url, client: builder.build().expect("the settings are valid"), runtime })
+        let client = builder.build().expect("the settings are valid");
+        Ok(Self { base_url, client, runtime, revalidation_token: None })
+    }
+
+    /// Makes it request each absent object again from the origin, since a cache can keep an absence.
+    pub(crate) fn with_revalidation(self) -> Self {
+        let token = format!("{}-{}", get_unix_time_ms(), std::process::id());
+        Self { revalidation_token: Some(token), ..self }
     }
 
     async fn request_range(
@@ -39,6 +49,23 @@ impl HttpSource {
         offset: u64,
         size_bytes: usize,
     ) -> std::result::Result<Response, RequestError> {
+        let response = self.send_request(name, (offset, size_bytes), None).await?;
+        match (response.status(), self.revalidation_token.as_deref()) {
+            (StatusCode::NOT_FOUND | StatusCode::FORBIDDEN, token @ Some(_)) => {
+                let repeated = self.send_request(name, (offset, size_bytes), token).await?;
+                // A server can refuse every query.
+                Ok(if repeated.status() == StatusCode::BAD_REQUEST { response } else { repeated })
+            }
+            _ => Ok(response),
+        }
+    }
+
+    async fn send_request(
+        &self,
+        name: &str,
+        (offset, size_bytes): (u64, usize),
+        revalidation_token: Option<&str>,
+    ) -> std::result::Result<Response, RequestError> {
         let mut url = self.base_url.clone();
         url.path_segments_mut()
             .expect("an HTTP URL has a path")
@@ -46,7 +73,14 @@ impl HttpSource {
             .extend(name.split('/'));
         let last_offset = offset.saturating_add(size_bytes.saturating_sub(1) as u64);
         let timeout = BASE_TIMEOUT + Duration::from_secs(size_bytes as u64 / MIN_BYTES_PER_SECOND);
-        let request = self.client.get(url).header(RANGE, format!("bytes={offset}-{last_offset}"));
+        let mut headers = HeaderMap::new();
+        if let Some(token) = revalidation_token {
+            // Some caches honour only the header, and others only the query.
+            url.query_pairs_mut().append_pair("revalidate", token);
+            headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
+        }
+        let range = format!("bytes={offset}-{last_offset}");
+        let request = self.client.get(url).headers(headers).header(RANGE, range);
         let response = tokio::time::timeout(BASE_TIMEOUT, request.timeout(timeout).send()).await;
         let cause = || format!("no response arrived within {BASE_TIMEOUT:?}");
         Ok(response.map_err(|_| RequestError::InvalidResponse(cause()))??)

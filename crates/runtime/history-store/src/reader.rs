@@ -22,6 +22,23 @@ pub(crate) const GENESIS_PART_BYTES: usize = 4 << 20;
 const MAX_HEIGHT_OBJECT_BYTES: usize = 32;
 const MAX_DESCRIPTOR_BYTES: usize = 16 << 20;
 
+/// What the URL of a store names.
+enum Location {
+    Server(Url),
+    Directory(StoragePath),
+}
+
+impl Location {
+    fn parse(url: &str) -> Result<Self> {
+        let location = Url::parse(url).ok().and_then(|url| match url.scheme() {
+            "http" | "https" => Some(Self::Server(url)),
+            "file" => Some(Self::Directory(url.to_file_path().ok()?.into())),
+            _ => None,
+        });
+        location.ok_or(HistoryStoreError::InvalidUrl)
+    }
+}
+
 /// One chain's objects in a store. Every read blocks.
 #[derive(Clone)]
 pub struct HistoryStore {
@@ -37,12 +54,34 @@ impl HistoryStore {
 
     /// Returns the store at an `http`, `https` or `file` URL. See [`HttpSource::new`] for `runtime`.
     pub fn from_url(url: &str, chain_id: ChainId, runtime: &Handle) -> Result<Self> {
-        let url = Url::parse(url).map_err(|_| HistoryStoreError::InvalidUrl)?;
-        if url.scheme() != "file" {
-            return Ok(Self::new(HttpSource::new(url, runtime.clone())?, chain_id));
-        }
-        let path = url.to_file_path().map_err(|()| HistoryStoreError::InvalidUrl)?;
-        Ok(Self::new(StoragePath::from(path), chain_id))
+        Self::open_url(url, chain_id, |url| HttpSource::new(url, runtime.clone()))
+    }
+
+    /// Like [`Self::from_url`], but an object is absent only once a request past every cache shows that.
+    pub fn from_url_with_revalidation(
+        url: &str,
+        chain_id: ChainId,
+        runtime: &Handle,
+    ) -> Result<Self> {
+        Self::open_url(url, chain_id, |url| {
+            Ok(HttpSource::new(url, runtime.clone())?.with_revalidation())
+        })
+    }
+
+    fn open_url(
+        url: &str,
+        chain_id: ChainId,
+        create_source: impl FnOnce(Url) -> Result<HttpSource>,
+    ) -> Result<Self> {
+        Ok(match Location::parse(url)? {
+            Location::Server(url) => Self::new(create_source(url)?, chain_id),
+            Location::Directory(path) => Self::new(path, chain_id),
+        })
+    }
+
+    /// Fails if [`Self::from_url`] refuses `url`, and makes no request.
+    pub fn check_url(url: &str) -> Result<()> {
+        Location::parse(url).map(drop)
     }
 
     /// Returns the chain whose objects it reads.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use dervanta_history_store::HistoryStore;
 use dervanta_membership::Identity;
@@ -57,11 +57,9 @@ pub(crate) fn start_downloader(
     }
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(1).thread_name("history-http").enable_all().build()?;
-    let open_store = |(url, position): (&String, usize)| {
-        HistoryStore::from_url(url, host.chain.head.get_genesis().chain_id, runtime.handle())
-            .with_context(|| format!("URL {position} of history_urls is malformed"))
-    };
-    let stores = options.history_urls.iter().zip(1..).map(open_store).collect::<Result<_>>()?;
+    let chain_id = host.chain.head.get_genesis().chain_id;
+    let open_store = |url: &String| HistoryStore::from_url(url, chain_id, runtime.handle());
+    let stores = options.history_urls.iter().map(open_store).collect::<Result<_, _>>()?;
     let mut downloader =
         HistoryDownloader::new(host.chain.clone(), stores, options.get_pinned_block());
     let (data_directory, origin) = (options.data_directory.clone(), Instant::now());

@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use clap::{Arg, ArgAction};
 use dervanta_api::TrustedProxy;
 use dervanta_chain::Rules;
+use dervanta_history_store::HistoryStore;
 use dervanta_http_client::is_http_url;
 use dervanta_network::{Peer, parse_address};
 use dervanta_sync::PinnedBlock;
@@ -158,6 +159,14 @@ impl NodeOptions {
             );
         }
         Ok(())
+    }
+
+    /// Fails at the first malformed one of `history_urls`, and omits it, since it may hold a password.
+    pub fn check_history_urls(&self) -> Result<()> {
+        self.history_urls.iter().zip(1..).try_for_each(|(url, position)| {
+            HistoryStore::check_url(url)
+                .with_context(|| format!("URL {position} of history_urls is malformed"))
+        })
     }
 
     /// Returns the block of `--checkpoint HEIGHT:BLOCK_ID`.

@@ -60,6 +60,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     }
     let rules = extension.get_rules();
     options.check_signal_version(&rules)?;
+    options.check_history_urls()?;
     // The other URLs may work, and a node with a recent tip needs none.
     if let Err(error) = options.check_checkpoint_urls() {
         tracing::warn!(event = "checkpoint_url_malformed", %error, "cannot use --checkpoint-url");

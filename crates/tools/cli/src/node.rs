@@ -68,6 +68,7 @@ fn select_flush_timeout(output: impl AsFd) -> Duration {
 fn check_files(node: &NodeOptions, options: &GlobalOptions) -> Result<()> {
     node.check_signal_version(&Rules::default())?;
     node.check_checkpoint_urls()?;
+    node.check_history_urls()?;
     let genesis = Genesis::open(&node.genesis)?;
     genesis.check_files()?;
     check_upgrade(&genesis, &node.data_directory)?;

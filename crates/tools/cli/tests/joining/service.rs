@@ -50,6 +50,21 @@ async fn configured_node_logs_json_and_ends_on_sigterm() {
         assert!(!text.contains("secret"), "{text}");
     }
 
+    for (url, is_valid) in [
+        ("https://user:secret@history.example/", true),
+        ("file:///mnt/history", true),
+        ("history.example/", false),
+        ("ftp://user:secret@history.example/", false),
+        ("file://mnt/history", false),
+    ] {
+        let output =
+            create_command().args(["--check", "--history-url", url]).output().await.unwrap();
+        let text = format!("{output:?}");
+        assert_eq!(output.status.success(), is_valid, "{url}: {text}");
+        assert!(is_valid || text.contains("URL 1 of history_urls"), "{text}");
+        assert!(!text.contains("secret"), "{text}");
+    }
+
     let log_file = File::create(node.get_path("log")).unwrap();
     let mut process = create_command().stderr(log_file).spawn().unwrap();
     wait_until("the sync", async || node.has_logged("chain_followed")).await;
