@@ -9,14 +9,15 @@ use anyhow::{Context, Result, ensure};
 use dervanta_client::get_default_checkpoint_directory;
 use dervanta_history_store::HistoryStore;
 use dervanta_history_verifier::{
-    HistoryVerifier, Progress, StoredGenesis, TrustAnchor, find_last_height,
+    HistoryError, HistoryReport, HistoryVerifier, Progress, StoreExtent, StoredGenesis,
+    TrustAnchor, find_provable_height,
 };
 use dervanta_http_client::fetch_newest_checkpoint;
 use dervanta_node::CheckpointOption;
 use dervanta_storage::StoragePath;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{ChainId, Checkpoint, GenesisHeader, Height, HistoryBlock};
+use dervanta_types::{ChainId, GenesisHeader, Height, HistoryBlock};
 use serde_json::json;
 use tokio::runtime::Runtime;
 
@@ -70,54 +71,65 @@ impl VerifyOptions {
             Some(directory) => StoredGenesis::open_directory(directory, store.get_chain_id())?,
             None => StoredGenesis::download_files(&store)?,
         };
-        let last_height = find_last_height(&store)?;
-        let (last_height, anchors) = match relaunch {
-            Some(chain) => {
-                (last_height.min(chain.get_height()), vec![TrustAnchor::Relaunch(chain)])
-            }
-            None => (
-                last_height,
-                runtime.block_on(collect_anchors(
-                    options,
-                    genesis.get_header(),
-                    (Height(self.from_height), last_height),
-                ))?,
-            ),
-        };
-        for height in
-            anchors.iter().map(TrustAnchor::get_height).filter(|&height| height > last_height)
-        {
-            eprintln!(
-                "note: the store ends at height {last_height}, below the trusted height {height}"
-            );
+        let mut extent = StoreExtent::read(&store)?;
+        if let Some(chain) = relaunch {
+            // A replaced chain's validators have no bonds, so only this height proves its blocks.
+            (extent.required_height, extent.last_height) = (chain.get_height(), chain.get_height());
         }
-        let progress = &self.open_progress(options, store.get_chain_id());
-        let verifier = HistoryVerifier {
-            store: &store,
-            genesis: &genesis,
-            anchors: &anchors,
-            from_height: Height(self.from_height),
-            last_height,
-            job_count: self.jobs,
-            now_ms: get_unix_time_ms(),
-            progress,
-        };
-        let report = std::thread::scope(|scope| {
-            let (_sender, receiver) = channel::<()>();
-            scope.spawn(move || {
-                while receiver.recv_timeout(PROGRESS_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                    print_progress(progress, options);
+        let (progress, from_height) =
+            (&self.open_progress(options, store.get_chain_id()), Height(self.from_height));
+        let verify_extent = |extent: &StoreExtent| {
+            let anchors = match relaunch {
+                Some(chain) => vec![TrustAnchor::Relaunch(chain)],
+                None => {
+                    let header = genesis.get_header();
+                    runtime.block_on(collect_anchors(options, header, extent, from_height))?
                 }
-            });
-            verifier.verify_history()
-        })?;
+            };
+            let last_height = extent.last_height;
+            for height in
+                anchors.iter().map(TrustAnchor::get_height).filter(|&height| height > last_height)
+            {
+                eprintln!(
+                    "note: the store ends at height {last_height}, below the trusted height {height}"
+                );
+            }
+            let verifier = HistoryVerifier {
+                store: &store,
+                genesis: &genesis,
+                anchors: &anchors,
+                from_height,
+                extent,
+                job_count: self.jobs,
+                now_ms: get_unix_time_ms(),
+                progress,
+            };
+            anyhow::Ok(run_verifier(&verifier, options)?)
+        };
+        let report = match verify_extent(&extent) {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(HistoryError::MissingRecord { .. })) =>
+            {
+                extent.last_height = extent.required_height;
+                eprintln!(
+                    "note: {error}; stopping at the manifest's height {}",
+                    extent.last_height
+                );
+                verify_extent(&extent)?
+            }
+            result => result?,
+        };
         print_progress(progress, options);
         options.print_result(&report)
     }
 
     fn open_store(&self, chain_id: ChainId, runtime: &Runtime) -> Result<HistoryStore> {
         if self.source.contains("://") {
-            return Ok(HistoryStore::from_url(&self.source, chain_id, runtime.handle())?);
+            return Ok(HistoryStore::from_url_with_revalidation(
+                &self.source,
+                chain_id,
+                runtime.handle(),
+            )?);
         }
         let directory = PathBuf::from(&self.source);
         ensure!(directory.is_dir(), "SOURCE {} is not a directory", directory.display());
@@ -134,24 +146,38 @@ impl VerifyOptions {
     }
 }
 
-/// Makes a request only if neither the genesis nor the given checkpoint proves any height.
+/// Prints the progress while `verifier` runs.
+fn run_verifier(
+    verifier: &HistoryVerifier,
+    options: &GlobalOptions,
+) -> Result<HistoryReport, HistoryError> {
+    std::thread::scope(|scope| {
+        let (_sender, receiver) = channel::<()>();
+        scope.spawn(move || {
+            while receiver.recv_timeout(PROGRESS_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                print_progress(verifier.progress, options);
+            }
+        });
+        verifier.verify_history()
+    })
+}
+
+/// Makes a request only if neither the genesis nor the given checkpoint proves `from_height`.
 async fn collect_anchors(
     options: &GlobalOptions,
     genesis: &GenesisHeader,
-    (from_height, last_height): (Height, Height),
+    extent: &StoreExtent,
+    from_height: Height,
 ) -> Result<Vec<TrustAnchor>> {
     let mut anchors = match options.checkpoint {
         Some(CheckpointOption::Block(pin)) => vec![TrustAnchor::Block(pin.height, pin.block_id)],
         _ => Vec::from_iter(options.read_checkpoint()?.map(TrustAnchor::Checkpoint)),
     };
+    let (start_height, last_height) = (extent.find_start_height(from_height), extent.last_height);
     let lacks_anchor = |anchors: &[TrustAnchor]| {
-        !anchors.iter().any(|anchor| (Height(1)..=last_height).contains(&anchor.get_height()))
+        !find_provable_height(genesis, anchors, (start_height, last_height), get_unix_time_ms())
+            .is_ok_and(|height| height >= from_height.min(last_height))
     };
-    if from_height <= Height(1)
-        && !Checkpoint::from_genesis(genesis).is_expired(genesis, get_unix_time_ms())
-    {
-        return Ok(anchors);
-    }
     if lacks_anchor(&anchors) && !options.checkpoint_urls.is_empty() {
         let request =
             fetch_newest_checkpoint(&options.checkpoint_urls, genesis, get_unix_time_ms());

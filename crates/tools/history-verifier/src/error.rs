@@ -12,6 +12,9 @@ pub(crate) type Result<T> = std::result::Result<T, HistoryError>;
 pub enum HistoryError {
     #[error("the first bad height is {height}: {cause}")]
     BadHeight { height: Height, cause: String },
+    /// A verification returns it only above [`StoreExtent::required_height`](crate::StoreExtent).
+    #[error("height {height} is not completely published: {cause}")]
+    MissingRecord { height: Height, cause: String },
     #[error(
         "the verification needs a trusted checkpoint of a height from {first_height} to \
          {last_height}, because it starts at a snapshot or at a genesis that is older than \
@@ -31,6 +34,10 @@ pub enum HistoryError {
 impl HistoryError {
     pub(crate) fn reject_height(height: Height, cause: impl ToString) -> Self {
         Self::BadHeight { height, cause: cause.to_string() }
+    }
+
+    pub(crate) fn report_absence(height: Height, cause: impl ToString) -> Self {
+        Self::MissingRecord { height, cause: cause.to_string() }
     }
 
     /// A failed request is no evidence against the records of `height`.

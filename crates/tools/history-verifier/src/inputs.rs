@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use dervanta_history_store::HistoryStore;
 use dervanta_types::Height;
 
-use crate::{Progress, StoredGenesis, TrustAnchor};
+use crate::{Progress, StoreExtent, StoredGenesis, TrustAnchor};
 
 /// The inputs of one verification.
 pub struct HistoryVerifier<'a> {
@@ -17,8 +17,8 @@ pub struct HistoryVerifier<'a> {
     pub anchors: &'a [TrustAnchor],
     /// The verification starts at the newest snapshot below this height, or else at genesis.
     pub from_height: Height,
-    /// The store must have every height up to this one.
-    pub last_height: Height,
+    /// The heights that the store claims or must have.
+    pub extent: &'a StoreExtent,
     /// Number of concurrent ranges, each of which holds one state in memory.
     pub job_count: NonZeroUsize,
     /// Unix time, by which checkpoints expire.

@@ -5,6 +5,7 @@
 
 mod block;
 mod error;
+mod extent;
 mod inputs;
 mod progress;
 mod range;
@@ -15,8 +16,9 @@ mod trust;
 mod verifier;
 
 pub use error::HistoryError;
+pub use extent::StoreExtent;
 pub use inputs::HistoryVerifier;
 pub use progress::Progress;
 pub use states::StoredGenesis;
-pub use trust::TrustAnchor;
-pub use verifier::{HistoryReport, find_last_height};
+pub use trust::{TrustAnchor, find_provable_height};
+pub use verifier::HistoryReport;

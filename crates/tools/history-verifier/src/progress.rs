@@ -43,8 +43,9 @@ impl Progress {
         [&self.height_count, &self.total_height_count].map(|count| count.load(Ordering::Relaxed))
     }
 
-    pub(crate) fn set_total_height_count(&self, count: u64) {
-        self.total_height_count.store(count, Ordering::Relaxed);
+    pub(crate) fn reset_height_counts(&self, total_count: u64) {
+        self.height_count.store(0, Ordering::Relaxed);
+        self.total_height_count.store(total_count, Ordering::Relaxed);
     }
 
     pub(crate) fn add_heights(&self, count: u64) {

@@ -11,7 +11,7 @@ use dervanta_types::{BlockId, Height, HistoryBlock, HistoryRecord, StateStatemen
 
 use crate::HistoryVerifier;
 use crate::block::{has_placeholder_certificate, verify_block};
-use crate::error::{Result, check_condition};
+use crate::error::{HistoryError, Result, check_condition};
 use crate::progress::VerifiedRange;
 use crate::records::{HeightRecords, read_height_records, read_record};
 use crate::snapshot_proofs::UNTRUSTED_HISTORY;
@@ -91,9 +91,9 @@ impl HistoryVerifier<'_> {
             height,
             "its results differ from the execution",
         )?;
-        let is_equal =
-            history_record.is_none_or(|record| Some(&*record) == records.history_record.as_ref());
-        check_condition(is_equal, height, FALSE_HISTORY_RECORD)
+        history_record.map_or(Ok(()), |expected| {
+            compare_history_record(records.history_record.as_ref(), &expected)
+        })
     }
 
     /// Returns whether a trust anchor has the height of `state`.
@@ -123,9 +123,15 @@ impl HistoryVerifier<'_> {
 
     fn compare_history_records(&self, expected_records: &[Arc<HistoryRecord>]) -> Result<()> {
         expected_records.iter().try_for_each(|expected| {
-            let height = expected.get_height();
-            let record = read_record(self.store, height, RecordKind::HistoryRecord)?;
-            check_condition(record.as_ref() == Some(&**expected), height, FALSE_HISTORY_RECORD)
+            let record = read_record(self.store, expected.get_height(), RecordKind::HistoryRecord)?;
+            compare_history_record(record.as_ref(), expected)
         })
     }
+}
+
+fn compare_history_record(record: Option<&HistoryRecord>, expected: &HistoryRecord) -> Result<()> {
+    let height = expected.get_height();
+    let record =
+        record.ok_or_else(|| HistoryError::report_absence(height, FALSE_HISTORY_RECORD))?;
+    check_condition(record == expected, height, FALSE_HISTORY_RECORD)
 }

@@ -15,11 +15,11 @@ pub(crate) struct HeightRecords {
 }
 
 pub(crate) fn read_height_records(store: &HistoryStore, height: Height) -> Result<HeightRecords> {
-    let reject_height = |cause| HistoryError::reject_height(height, cause);
+    let report_absence = |cause| HistoryError::report_absence(height, cause);
     let block: FinalBlock = read_record(store, height, RecordKind::Block)?
-        .ok_or_else(|| reject_height("the store lacks its block"))?;
+        .ok_or_else(|| report_absence("the store lacks its block"))?;
     let results: BlockResults = read_record(store, height, RecordKind::Results)?
-        .ok_or_else(|| reject_height("the store lacks its results"))?;
+        .ok_or_else(|| report_absence("the store lacks its results"))?;
     check_condition(block.block.is_body_consistent(), height, "its body differs from its header")?;
     // No hash covers the producers' signatures, so a node publishes zeros instead.
     let are_erased = block.block.lane_batches.iter().all(|batch| batch.signature.0 == [0; 64]);
@@ -28,7 +28,9 @@ pub(crate) fn read_height_records(store: &HistoryStore, height: Height) -> Resul
         let draw_height = (store.read_draw_height(record.draw_id))
             .map_err(|error| HistoryError::from_store_error(height, error))?;
         let cause = format!("the object of draw {} is missing or false", record.draw_id);
-        check_condition(draw_height == Some(height), height, &cause)?;
+        let draw_height =
+            draw_height.ok_or_else(|| HistoryError::report_absence(height, &cause))?;
+        check_condition(draw_height == height, height, &cause)?;
     }
     let history_record = read_record(store, height, RecordKind::HistoryRecord)?;
     Ok(HeightRecords { block, results, history_record })

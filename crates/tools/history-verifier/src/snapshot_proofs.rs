@@ -102,14 +102,14 @@ impl HistoryVerifier<'_> {
             let read_header = |height| {
                 let block: Option<FinalBlock> =
                     read_record(self.store, Height(height), RecordKind::Block)?;
-                Ok(block.map(|block| block.block.header))
+                (block.map(|block| block.block.header)).ok_or_else(|| {
+                    HistoryError::report_absence(Height(height), "the store lacks its block")
+                })
             };
             let headers = heights.into_par_iter().map(read_header).collect::<Result<Vec<_>>>()?;
             for header in headers.into_iter().rev() {
-                let header =
-                    (header.filter(|header| header.compute_id() == block_id)).ok_or_else(|| {
-                        HistoryError::reject_height(Height(height), UNTRUSTED_HISTORY)
-                    })?;
+                let is_trusted = header.compute_id() == block_id;
+                check_condition(is_trusted, Height(height), UNTRUSTED_HISTORY)?;
                 (height, block_id) = (height - 1, header.parent_id);
             }
         }
@@ -120,7 +120,7 @@ impl HistoryVerifier<'_> {
         read_record(self.store, height, RecordKind::HistoryRecord)?
             .filter(|record: &HistoryRecord| record.get_height() == height)
             .ok_or_else(|| {
-                HistoryError::reject_height(height, "the store lacks its history record")
+                HistoryError::report_absence(height, "the store lacks its history record")
             })
     }
 }

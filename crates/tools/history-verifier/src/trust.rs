@@ -38,7 +38,7 @@ impl TrustAnchor {
 
 /// Returns the highest height up to `last_height` that an execution from `start_height` can prove.
 /// Signatures count only after an unexpired root, since unbonded validators can sign a second history.
-pub(crate) fn find_provable_height(
+pub fn find_provable_height(
     genesis: &GenesisHeader,
     anchors: &[TrustAnchor],
     (start_height, last_height): (Height, Height),

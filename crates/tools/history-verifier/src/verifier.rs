@@ -5,16 +5,16 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use dervanta_crypto::Hash;
-use dervanta_history_store::{HistoryStore, HistoryStoreError, StoreManifest};
 use dervanta_types::{BlockId, ChainId, Height, StateStatement};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::HistoryVerifier;
 use crate::error::{HistoryError, Result, check_condition};
 use crate::progress::VerifiedRange;
 use crate::snapshot_proofs::TrustedHistory;
+use crate::states::load_snapshot;
 use crate::trust::find_provable_height;
+use crate::{HistoryVerifier, StoreExtent};
 
 const FALSE_SNAPSHOT: &str = "its snapshot differs from the execution";
 
@@ -47,15 +47,16 @@ type RangeOutcome = (Option<VerifiedRange>, Result<()>);
 impl HistoryVerifier<'_> {
     /// Blocks until every height is verified, or the first bad one is known.
     pub fn verify_history(&self) -> Result<HistoryReport> {
-        let mut heights = read_manifest(self.store)?.snapshot_heights;
-        let start_height = heights.range(..self.from_height).last().copied().unwrap_or_default();
-        let (genesis, bounds) = (self.genesis.get_header(), (start_height, self.last_height));
-        check_condition(self.last_height > Height(0), Height(1), "the store has no segment yet")?;
+        let StoreExtent { required_height, last_height: store_height, .. } = *self.extent;
+        let start_height = self.extent.find_start_height(self.from_height);
+        let (genesis, bounds) = (self.genesis.get_header(), (start_height, store_height));
+        check_condition(store_height > Height(0), Height(1), "the store has no segment yet")?;
         let last_height = find_provable_height(genesis, self.anchors, bounds, self.now_ms)?;
         if self.from_height > last_height {
             return Err(HistoryError::EmptyRange { from_height: self.from_height, last_height });
         }
-        self.progress.set_total_height_count(last_height.0 - start_height.0);
+        self.progress.reset_height_counts(last_height.0 - start_height.0);
+        let mut heights = self.extent.snapshot_heights.clone();
         heights.extend([start_height, last_height]);
         let heights = heights.range(start_height..=last_height).copied();
         let ranges = Vec::from_iter(heights.clone().zip(heights.skip(1)));
@@ -64,7 +65,17 @@ impl HistoryVerifier<'_> {
             Err(_) if start_height == Height(0) => Ok(None),
             result => result,
         };
-        let result = history.and_then(|history| join_ranges(self.run_ranges(&ranges, history)));
+        let result = (history.and_then(|history| join_ranges(self.run_ranges(&ranges, history))))
+            .and_then(|range| self.compare_last_snapshot(range.end).map(|()| range))
+            .map_err(|error| match error {
+                // A store without a manifest has no shorter extent that could be complete.
+                HistoryError::MissingRecord { height, cause }
+                    if height <= required_height || required_height == Height(0) =>
+                {
+                    HistoryError::BadHeight { height, cause }
+                }
+                error => error,
+            });
         // After a verdict, the next run must read the whole store again.
         if matches!(result, Ok(_) | Err(HistoryError::BadHeight { .. })) {
             self.progress.remove_file();
@@ -78,13 +89,22 @@ impl HistoryVerifier<'_> {
             state_root: end.state_root,
             transaction_count,
             draw_count,
-            unverified_height_count: self.last_height.0 - end.height.0,
+            unverified_height_count: store_height.0 - end.height.0,
             previous_chain_ids: genesis
                 .previous_chains
                 .iter()
                 .map(|chain| chain.chain_id)
                 .collect(),
         })
+    }
+
+    /// Compares the snapshot of the last height, at which no range starts, if the store lists one.
+    fn compare_last_snapshot(&self, end: StateStatement) -> Result<()> {
+        if !self.extent.snapshot_heights.contains(&end.height) {
+            return Ok(());
+        }
+        let (state, _) = load_snapshot(self.store, end.height)?;
+        check_condition(state.get_statement() == end, end.height, FALSE_SNAPSHOT)
     }
 
     /// Returns the outcomes in order. Those after a failed range can be incomplete or absent.
@@ -169,31 +189,8 @@ fn join_ranges(outcomes: impl Iterator<Item = RangeOutcome>) -> Result<VerifiedR
     }
     let total = total.expect("a history has at least one range");
     let cause = "it has no commit certificate, and the store has no child that proves it";
-    check_condition(total.is_end_proven, total.end.height, cause)?;
-    Ok(total)
-}
-
-fn read_manifest(store: &HistoryStore) -> Result<StoreManifest> {
-    store.read_manifest().map_err(|error| HistoryError::from_store_error(Height(0), error))
-}
-
-/// Returns the highest published height. The manifest can lag behind the segments.
-pub fn find_last_height(store: &HistoryStore) -> Result<Height> {
-    let mut last_height = read_manifest(store)?.last_height;
-    check_condition(
-        last_height.0 < u64::MAX / 2,
-        Height(0),
-        "the manifest has a false last_height",
-    )?;
-    loop {
-        match store.list_block_heights(last_height.get_next()) {
-            Ok(heights) => match heights.last().filter(|&&height| height > last_height) {
-                Some(&height) => last_height = height,
-                None => return Ok(last_height),
-            },
-            // The verification reports that segment, unless a lower height is bad too.
-            Err(HistoryStoreError::InvalidObject { .. }) => return Ok(last_height.get_next()),
-            Err(error) => return Err(HistoryError::Unavailable(error)),
-        }
+    match total.is_end_proven {
+        true => Ok(total),
+        false => Err(HistoryError::report_absence(total.end.height, cause)),
     }
 }

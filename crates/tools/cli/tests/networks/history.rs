@@ -52,14 +52,14 @@ pub fn publish_stopped_node(
 }
 
 /// The store of a fixture's first node.
-struct Fixture {
-    workspace: Workspace,
-    store: HistoryStore,
-    tip: Checkpoint,
+pub struct Fixture {
+    pub workspace: Workspace,
+    pub store: HistoryStore,
+    pub tip: Checkpoint,
 }
 
 impl Fixture {
-    fn publish_archive(version: u32, archive_name: &str) -> Self {
+    pub fn publish_archive(version: u32, archive_name: &str) -> Self {
         let workspace = unpack_fixture(version, archive_name);
         let genesis = Genesis::open(workspace.get_path("devnet/genesis")).unwrap();
         let trust = UpgradeTrust { trusts_stored_chain: true, ..UpgradeTrust::default() };
@@ -72,17 +72,28 @@ impl Fixture {
         Self { workspace, store, tip }
     }
 
-    fn get_object_path(&self, name: &str) -> PathBuf {
+    pub fn get_object_path(&self, name: &str) -> PathBuf {
         self.workspace.get_path(&format!("store/{}/{name}", self.store.get_chain_id()))
     }
 
-    fn get_snapshot_height(&self) -> u64 {
+    pub fn get_snapshot_height(&self) -> u64 {
         self.store.read_manifest().unwrap().snapshot_heights.first().unwrap().0
     }
 
+    /// Sets one field of the manifest of `store`.
+    pub fn edit_manifest(&self, key: &str, value: Value) {
+        let path = self.get_object_path("manifest.json");
+        let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        manifest[key] = value;
+        fs::write(path, manifest.to_string()).unwrap();
+    }
+
     /// Returns the exit code, and the result or the error.
-    fn verify_store(&self, arguments: &str) -> (i32, Value) {
-        let chain_id = self.store.get_chain_id();
+    pub fn verify_store(&self, arguments: &str) -> (i32, Value) {
+        self.verify_chain(self.store.get_chain_id(), arguments)
+    }
+
+    pub fn verify_chain(&self, chain_id: ChainId, arguments: &str) -> (i32, Value) {
         let command = format!(
             "history verify --chain-id {chain_id} --checkpoint-directory state {arguments}"
         );
@@ -93,7 +104,7 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn assert_verified(&self, arguments: &str) -> Value {
+    pub fn assert_verified(&self, arguments: &str) -> Value {
         let (exit_code, result) = self.verify_store(arguments);
         assert_eq!(
             (exit_code, result["last_height"].as_u64()),
@@ -104,7 +115,7 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn assert_bad_height(&self, arguments: &str, height: u64, expected_text: &str) {
+    pub fn assert_bad_height(&self, arguments: &str, height: u64, expected_text: &str) {
         let (exit_code, error) = self.verify_store(arguments);
         assert_eq!((exit_code, error["height"].as_u64()), (5, Some(height)), "{error}");
         assert!(error["message"].as_str().unwrap().contains(expected_text), "{error}");

@@ -5,6 +5,8 @@ mod devnet;
 mod emulation;
 mod genesis;
 mod history;
+mod history_extent;
+mod history_servers;
 mod inputs;
 mod key_changes;
 #[cfg(target_os = "linux")]
