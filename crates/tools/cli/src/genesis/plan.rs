@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use dervanta_crypto::Hash;
 use dervanta_membership::Identity;
 use dervanta_membership::ceremony::Ceremony;
@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::files::{Content, Problem, PublicDirectory, SignedFile};
+use super::files::{Content, Problem, PublicDirectory, SignedFile, read_text_file};
 use super::inputs::{Inputs, read_parameters};
 use super::predecessor::{PreviousChainOptions, StatedBeacon};
 use super::registration::{Application, collect_registrations, verify_registration};
@@ -146,7 +146,14 @@ impl VerifiedPlan {
 
     fn verify_file(directory: &PublicDirectory, file: SignedFile<Plan>) -> Result<Self> {
         let inputs = &file.content.inputs;
-        file.verify(inputs.compute_hash())?;
+        file.verify(inputs.compute_hash()).map_err(|error| match is_version1_plan(directory) {
+            true => anyhow!(
+                "the plan has the format of protocol version 1, whose samples this release does \
+                 not repeat; keep the registrations, remove the other public files, and repeat \
+                 the ceremony from `genesis plan` with this release"
+            ),
+            false => error,
+        })?;
         ensure!(
             inputs.registrations.iter().any(|registration| registration.author == file.author),
             "author {} is not registered",
@@ -163,6 +170,13 @@ impl VerifiedPlan {
             plan: file.content,
         })
     }
+}
+
+/// Every later release writes the field `predecessor`, which the signature covers.
+fn is_version1_plan(directory: &PublicDirectory) -> bool {
+    let text = read_text_file(&directory.get_plan_path(), Plan::MAX_FILE_BYTES).unwrap_or_default();
+    serde_json::from_str::<Value>(&text)
+        .is_ok_and(|file| file.pointer("/content/inputs/predecessor").is_none())
 }
 
 /// A registered operator, with a plan that has the inputs and the seed that it expects.

@@ -261,6 +261,13 @@ fn refuses_changed_inputs_and_too_few_contributions() {
 }
 
 #[test]
+fn names_the_release_as_the_cause_of_refusing_a_plan_of_version_1() {
+    let command =
+        format!("genesis finish --directory {FIXTURE_DIRECTORY}/version-1 {ASSEMBLY_FLAGS}");
+    Workspace::new().assert_failure(&command, "the format of protocol version 1");
+}
+
+#[test]
 fn verifies_a_ceremony_that_the_release_of_version_2_finished() {
     let workspace = Workspace::new();
     let archive = format!("{FIXTURE_DIRECTORY}/version-2/ceremony.tar.gz");
