@@ -51,6 +51,18 @@ test('verifies the draw proof although a node changes the unproven group ID', as
   expect(result.winners).toHaveLength(2);
 });
 
+test('states the result of each account in the settled draw', async () => {
+  const { winners } = JSON.parse(readFixture('draw-proof.json')) as {
+    winners: { account: number }[];
+  };
+  for (const { account } of winners)
+    expect(await client.verifyTickets(0, account)).toMatchObject({
+      result: 'won',
+      isComplete: true,
+    });
+  expect(await client.verifyTickets(0, 15)).toMatchObject({ result: 'no_tickets' });
+});
+
 test('proves each receipt and body', async () => {
   for (const line of readFixture('receipts.jsonl').trim().split('\n')) {
     const { id, expiry, height, status } = JSON.parse(line) as {

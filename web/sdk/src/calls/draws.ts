@@ -82,10 +82,14 @@ export async function verifyAccountTickets(
     const message = `draw ${drawId} is ${status.type}, so its tickets have no result at height ${height}`;
     throw new VerificationError('draw_not_closed', message);
   }
-  const { draw, purchases, isComplete } = await reader.readWithFailover(
-    (attempt) => fetchTicketProof(attempt, drawId, account),
-    options,
-  );
+  // The list of a draw that finished under protocol version 1 has no leaves.
+  const { draw, purchases, isComplete } =
+    record.ticketListFormat === 'chain'
+      ? { draw: record, purchases: [], isComplete: false }
+      : await reader.readWithFailover(
+          (attempt) => fetchTicketProof(attempt, drawId, account),
+          options,
+        );
   const isSettled = draw.status.type === 'settled';
   const beacon = isSettled
     ? await getDrawBeacon(reader, draw, getBeaconHeight(drawId, draw), options)
