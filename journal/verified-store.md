@@ -35,7 +35,7 @@ Bonds unlock by height as well as by time. A trusted checkpoint of height `H` at
 
 Earlier releases may have stored forgeries, so the upgrade links every record to a trusted block once, and moves the rest to `import/`. It first refuses if the newest block would move: otherwise one outdated checkpoint, given to every validator, would roll back the whole chain.
 
-It accepts the stored descendants of an unexpired checkpoint without checking their certificates again, since the earlier release did so when it executed them. The exception is a forged snapshot whose 32 history entries include that very checkpoint. That needs a node that was already following forgers within those 32 rounds. Pinning the node's last block excludes it.
+It accepts the stored descendants of an unexpired checkpoint without checking their certificates again, since the earlier release did so when it executed them. The exception is a forged snapshot whose 32 history entries include that very checkpoint. That needs a node that was already following forgers within those 32 rounds. Pinning the node's last block excludes it. [A later fix](upgrade-kept-a-forged-snapshot.md) removed this exception.
 
 ## Evidence
 

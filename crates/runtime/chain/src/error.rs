@@ -66,7 +66,7 @@ pub enum UpgradeError {
         "the chain is older than evidence_period, so former validators may have forged the stored \
          blocks, and nothing verifies the last one, of height {height}; pass --checkpoint \
          {height}:BLOCK_ID with its ID from a trusted source, or an unexpired checkpoint of a \
-         retained height that is not above it"
+         retained height that is not above it, and is above any snapshot that the node has downloaded"
     )]
     UnverifiedTip { height: Height },
     #[error(

@@ -8,7 +8,7 @@ use dervanta_types::{BlockId, Height, HistoryBlock};
 use super::UpgradeTrust;
 use crate::genesis::Genesis;
 use crate::recovery::load_snapshot;
-use crate::store::{BlockLogs, HeightRecords, Link};
+use crate::store::{BlockLogs, HeightRecords, IMPORT_DIRECTORY_NAME, Link};
 use crate::{ChainError, UpgradeError};
 
 const PROGRESS_INTERVAL_HEIGHTS: u64 = 10_000;
@@ -32,7 +32,8 @@ pub(super) fn find_unverified_records(
 ) -> Result<UnverifiedRecords, ChainError> {
     let store = FormerStore::open(genesis, directory)?;
     let mut anchors = store.find_anchors(genesis, trust)?;
-    // Bonded validators signed the descendants of an unexpired block, and the node checked that.
+    // Bonded validators signed the descendants of an unexpired block, and the node checked that for
+    // each one that it executed.
     if let Some((&height, &Anchor { link, time_ms })) = anchors.last_key_value()
         && now_ms.saturating_sub(time_ms) <= genesis.header.get_max_key_age_ms()
     {
@@ -46,6 +47,7 @@ pub(super) fn find_unverified_records(
             tracing::info!(height = height.0, "verifying the stored blocks from the highest down");
         }
         let mut link = if parent.0 == height { parent.1 } else { Link::default() };
+        let has_verified_child = link != Link::default();
         if let Some(anchor) = anchors.get(&height) {
             link.block_id = link.block_id.or(anchor.link.block_id);
             link.history_root = link.history_root.or(anchor.link.history_root);
@@ -58,7 +60,10 @@ pub(super) fn find_unverified_records(
             heights.extend((stored[index] && !verified[index]).then_some(height.0..=height.0));
         }
         let snapshot_id = store.snapshot_ids.get(&height).copied();
+        // A block ID does not commit to the state after its block, which a peer can have forged.
+        let is_own_state = records.results.is_some() && store.installed_height != height;
         let is_snapshot_verified = snapshot_id.is_some()
+            && (has_verified_child || is_own_state)
             && snapshot_id == link.block_id.or(records.compute_link().block_id);
         unverified
             .snapshot_heights
@@ -68,6 +73,7 @@ pub(super) fn find_unverified_records(
             unverified.verified_heights.insert(height.0..=height.0);
         }
         if tip_height.is_none() && (has_block || has_history_record || snapshot_id.is_some()) {
+            let is_verified = is_verified && (snapshot_id.is_none() || is_snapshot_verified);
             (tip_height, unverified.is_rollback) = (Some(height), !is_verified);
             if !is_verified && !trust.allows_rollback {
                 let is_version1 = trust.checkpoints.iter().any(|root| root.history_hash.is_none());
@@ -92,6 +98,10 @@ struct FormerStore {
     logs: BlockLogs,
     /// The block ID of each intact snapshot.
     snapshot_ids: BTreeMap<Height, BlockId>,
+    /// The height of the newest snapshot, even if it is damaged or an interrupted call has moved it.
+    max_snapshot_height: Height,
+    /// The height of the last snapshot from a peer, if the release of version 3 has recorded it.
+    installed_height: Height,
 }
 
 impl FormerStore {
@@ -104,7 +114,16 @@ impl FormerStore {
                 state => _ = snapshot_ids.insert(height, state?.tip.block_id),
             }
         }
-        Ok(Self { logs: BlockLogs::open(directory, HeightLog::open_read_only)?, snapshot_ids })
+        let moved_snapshots =
+            SnapshotStore::open_read_only(directory.join(IMPORT_DIRECTORY_NAME).join("snapshots"))?;
+        let heights = snapshots.list_heights().into_iter().chain(moved_snapshots.list_heights());
+        let marker = directory.join("installed-snapshot").read_file()?.unwrap_or_default();
+        Ok(Self {
+            logs: BlockLogs::open(directory, HeightLog::open_read_only)?,
+            snapshot_ids,
+            max_snapshot_height: Height(heights.max().unwrap_or(0)),
+            installed_height: String::from_utf8_lossy(&marker).parse().unwrap_or_default(),
+        })
     }
 
     fn get_heights(&self) -> HeightSet {
@@ -166,7 +185,15 @@ impl FormerStore {
         Ok(anchors)
     }
 
-    /// Follows the stored children of the block that has `link` at `height`.
+    /// Returns whether a peer's snapshot can have skipped `height`, so that the node has checked no
+    /// certificate of it. Only version 3 computes such a height's results, and it records the snapshot.
+    fn may_be_skipped(&self, height: Height, records: &HeightRecords) -> bool {
+        let is_executed = records.block.is_some() && records.results.is_some();
+        height <= self.installed_height || (height <= self.max_snapshot_height && !is_executed)
+    }
+
+    /// Follows the stored children of the block that has `link` at `height`, up to any snapshot
+    /// from a peer.
     fn find_last_descendant(
         &self,
         mut height: Height,
@@ -174,6 +201,9 @@ impl FormerStore {
     ) -> Result<(Height, Link), ChainError> {
         let mut records = self.read_records(height)?;
         records.retain_linked(link);
+        if self.may_be_skipped(height, &records) {
+            return Ok((height, link));
+        }
         let mut link = records.compute_link();
         loop {
             let mut child = self.read_records(height.get_next())?;
@@ -182,7 +212,7 @@ impl FormerStore {
                 .block_id
                 .take_if(|_| link.block_id.is_none() || parent_link.block_id != link.block_id);
             child_link.history_root.take_if(|_| parent_link.history_root != link.history_root);
-            if child_link == Link::default() {
+            if child_link == Link::default() || self.may_be_skipped(height.get_next(), &child) {
                 return Ok((height, link));
             }
             child.results = None;

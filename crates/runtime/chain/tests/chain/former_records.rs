@@ -202,6 +202,40 @@ async fn keeps_every_block_of_a_young_chain_a_pinned_tip_or_an_unexpired_checkpo
     }
 }
 
+/// The node has checked no certificate of the heights that a snapshot's history entries name.
+#[tokio::test]
+async fn checkpoint_verifies_no_snapshot_that_a_peer_supplied_at_or_above_it() {
+    let scenario = Scenario::create().await;
+    let tip_height = Height(SNAPSHOT_HEIGHT + 1);
+    for (height, is_backfilled) in [(90, false), (90, true), (SNAPSHOT_HEIGHT, false)] {
+        let mut node = scenario.execute_old_blocks(false).await;
+        scenario.sync_from_snapshot(&mut node);
+        if is_backfilled {
+            scenario.supply_blocks(&mut node, 1);
+            assert!(node.chain.stored.recompute_records(&mut Vec::new()).unwrap());
+            let marker_path = scenario.fixture.get_data_path("installed-snapshot");
+            fs::write(marker_path, SNAPSHOT_HEIGHT.to_string()).unwrap();
+        }
+        scenario.downgrade_directory(node).await;
+        let mut trust = scenario.trust_checkpoint(height);
+        trust.pinned_blocks.push(scenario.pin_block(OLD_HEIGHT));
+        let expected = UpgradeError::UnverifiedTip { height: tip_height };
+        assert_eq!(scenario.run_upgrade(&trust, get_unix_time_ms()), Err(expected), "{height}");
+
+        trust.allows_rollback = true;
+        let moved_heights = scenario.run_upgrade(&trust, get_unix_time_ms());
+        assert_eq!(moved_heights, Ok(vec![height + 1..=tip_height.0]));
+        let node = scenario.start_node().await;
+        assert!(!node.chain.stored.list_snapshot_heights().contains(&Height(SNAPSHOT_HEIGHT)));
+        assert_eq!(
+            node.chain.stored.get_height().0,
+            if is_backfilled { height } else { OLD_HEIGHT }
+        );
+        node.stop_node().await;
+        fs::remove_dir_all(scenario.fixture.get_data_path("")).unwrap();
+    }
+}
+
 #[tokio::test]
 async fn upgraded_node_trusts_no_forged_block_and_takes_any_snapshot() {
     let scenario = Scenario::create().await;
