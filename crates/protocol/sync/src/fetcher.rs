@@ -13,8 +13,9 @@ use std::time::Duration;
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_overlay::BanCause;
 use dervanta_transfer::BlockPiece;
-use dervanta_types::{Header, Height, ValidatorId};
+use dervanta_types::{BlockId, Header, Height, ValidatorId};
 
+use crate::ancestor_search::AncestorSearch;
 use crate::block_progress::BlockProgress;
 use crate::block_repair::BlockRepair;
 use crate::download::Download;
@@ -86,7 +87,10 @@ pub struct Fetcher {
     round_interval: Duration,
     block_progress: BlockProgress,
     pinned_block: Option<PinnedBlock>,
+    /// The pinned block, while no snapshot may jump over it.
     unconfirmed_block: Option<PinnedBlock>,
+    has_proven_pinned_block: bool,
+    ancestor_search: Option<AncestorSearch>,
     height: Height,
     progress_time: Duration,
     has_claim: bool,
@@ -128,6 +132,8 @@ impl Fetcher {
             block_progress: BlockProgress::default(),
             pinned_block: config.pinned_block,
             unconfirmed_block: config.pinned_block.filter(|_| !config.is_pinned_block_confirmed),
+            has_proven_pinned_block: false,
+            ancestor_search: None,
             height: config.height,
             progress_time: Duration::ZERO,
             has_claim: false,
@@ -198,7 +204,29 @@ impl Fetcher {
         if let Some(blocks) = &mut self.proven_blocks {
             blocks.handle_piece(&mut self.env, peer, response.clone());
         }
+        if let Some(search) = &mut self.ancestor_search {
+            search.handle_piece(&mut self.env, peer, response.clone());
+        }
         self.block_repair.handle_response(&mut self.env, peer, response);
+    }
+
+    /// Returns whether a peer has proven that the chain contains the pinned block.
+    pub fn has_proven_pinned_block(&self) -> bool {
+        self.has_proven_pinned_block
+    }
+
+    /// Follows the headers below the final `descendant` of the pinned block's height, and returns the
+    /// ID at that height once it is proven. `None` ends the search.
+    pub fn poll_pinned_ancestor(
+        &mut self,
+        now: Duration,
+        descendant: Option<PinnedBlock>,
+    ) -> Option<BlockId> {
+        self.env.now = now;
+        self.ancestor_search.take_if(|_| descendant.is_none());
+        let (descendant, height) = (descendant?, self.pinned_block?.height);
+        (self.ancestor_search.get_or_insert_with(|| AncestorSearch::new(&mut self.env, descendant)))
+            .poll_block_id(&mut self.env, height)
     }
 
     /// Searches for a peer that answers one of `requests`.
@@ -314,7 +342,7 @@ impl Fetcher {
         if let Some(pinned_block) = self.unconfirmed_block
             && pinned_block.check_header(header)?
         {
-            self.unconfirmed_block = None;
+            (self.unconfirmed_block, self.has_proven_pinned_block) = (None, true);
         }
         Ok(())
     }
@@ -338,8 +366,10 @@ impl Fetcher {
         }
         if let Some((block, block_id)) = survey.pinned_block.zip(survey.pinned_block_id) {
             block.check_block(block.height, block_id)?;
-            self.unconfirmed_block = None;
+            (self.unconfirmed_block, self.has_proven_pinned_block) = (None, true);
         }
+        // Its headers are compared after the jump, and the node signs nothing until then.
+        self.unconfirmed_block.take_if(|_| survey.is_pinned_block_ancestor);
         for candidate in &survey.candidates {
             self.check_final_header(&candidate.offer.anchor)?;
         }

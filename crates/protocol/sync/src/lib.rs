@@ -5,6 +5,7 @@
 //! side, a [`RequestQueue`] paces the responses, and an [`OfferCache`] lists the snapshots. They read
 //! the host's chain through [`LocalChain`].
 
+mod ancestor_search;
 mod assigned_servers;
 mod block_progress;
 mod block_repair;

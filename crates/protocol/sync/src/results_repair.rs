@@ -1,4 +1,4 @@
-//! Fetches the block results that an archive has found damaged, or cannot recompute.
+//! Fetches the block results that the node has found damaged, or cannot recompute.
 //!
 //! Only a whole record can be verified, so all its chunks come from one peer.
 

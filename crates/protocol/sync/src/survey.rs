@@ -40,6 +40,8 @@ pub(crate) struct Survey {
     pub has_more_keys: bool,
     /// The proven ID of the final block at the pinned height.
     pub pinned_block_id: Option<BlockId>,
+    /// Whether it is proven that the history has no block ID at the pinned height.
+    pub is_pinned_block_ancestor: bool,
     pub pending_peers: BTreeSet<ValidatorId>,
     pub respondents: BTreeSet<ValidatorId>,
     sample_size: usize,
@@ -79,6 +81,7 @@ impl Survey {
             oldest_heights: BTreeMap::new(),
             has_more_keys: false,
             pinned_block_id: None,
+            is_pinned_block_ancestor: false,
             sample_size: peers.len(),
             is_assigned: identity_key.is_some(),
             pending_peers: peers,
@@ -156,6 +159,7 @@ impl Survey {
             (self.pinned_block, pinned_proof, self.pinned_block_id)
         {
             self.pinned_block_id = verifier.verify_block_proof(block.height, &proof);
+            self.is_pinned_block_ancestor |= verifier.verify_ancestor_proof(block.height, &proof);
         }
         let mut proven_offers = Vec::new();
         for offer in snapshots {

@@ -44,6 +44,10 @@ pub trait FinalityVerifier {
     /// Returns the ID of the final block of `height`, if `proof` leads to a trusted history root.
     fn verify_block_proof(&self, height: Height, proof: &BlockProof) -> Option<BlockId>;
 
+    /// Returns whether `proof` shows that a trusted history names the block of `height` only as an
+    /// ancestor, as it does for protocol version 1.
+    fn verify_ancestor_proof(&self, height: Height, proof: &BlockProof) -> bool;
+
     /// Returns the height of a trusted history root above the tip, if only that can prove the next
     /// block.
     fn get_target_height(&self) -> Option<Height>;
@@ -216,6 +220,19 @@ impl<C: LocalChain> TrustRoot<C> {
             .or(self.newest_checkpoint.filter(is_target))
     }
 
+    /// Returns how the history commits to the block of `height`, if `proof` leads to a trusted root.
+    fn verify_history_entry(
+        &self,
+        height: Height,
+        BlockProof { root, entry }: &BlockProof,
+    ) -> Option<HistoryBlock> {
+        let is_trusted = self.certified_history == Some(*root)
+            || (self.selected_root.into_iter().chain(self.find_target()))
+                .any(|checkpoint| checkpoint.has_history_root(&self.chain_id, root));
+        let has_height = Some(Height(entry.path.leaf_index)) == height.get_previous();
+        (is_trusted && has_height && entry.is_under_root(root)).then_some(entry.leaf.block)
+    }
+
     fn record_checkpoint(&mut self, checkpoint: Option<Checkpoint>) {
         let checkpoints = self.newest_checkpoint.into_iter().chain(checkpoint);
         self.newest_checkpoint = checkpoints.max_by_key(|checkpoint| checkpoint.height);
@@ -256,17 +273,15 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
         self.chain.find_block_id(height)
     }
 
-    fn verify_block_proof(
-        &self,
-        height: Height,
-        BlockProof { root, entry }: &BlockProof,
-    ) -> Option<BlockId> {
-        let is_trusted = self.certified_history == Some(*root)
-            || (self.selected_root.into_iter().chain(self.find_target()))
-                .any(|checkpoint| checkpoint.has_history_root(&self.chain_id, root));
-        let HistoryBlock::Recorded(block) = entry.leaf.block else { return None };
-        let has_height = Some(Height(entry.path.leaf_index)) == height.get_previous();
-        (is_trusted && has_height && entry.is_under_root(root)).then_some(block.block_id)
+    fn verify_block_proof(&self, height: Height, proof: &BlockProof) -> Option<BlockId> {
+        match self.verify_history_entry(height, proof)? {
+            HistoryBlock::Recorded(block) => Some(block.block_id),
+            HistoryBlock::AncestorOf(_) => None,
+        }
+    }
+
+    fn verify_ancestor_proof(&self, height: Height, proof: &BlockProof) -> bool {
+        matches!(self.verify_history_entry(height, proof), Some(HistoryBlock::AncestorOf(_)))
     }
 
     fn get_target_height(&self) -> Option<Height> {

@@ -74,6 +74,10 @@ impl FinalityVerifier for StubVerifier {
         Some(create_block(height).block.header.compute_id())
     }
 
+    fn verify_ancestor_proof(&self, _: Height, _: &BlockProof) -> bool {
+        false
+    }
+
     fn find_block_id(&self, _: Height) -> Option<BlockId> {
         None
     }

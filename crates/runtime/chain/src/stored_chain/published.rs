@@ -89,6 +89,12 @@ impl StoredChain {
         });
     }
 
+    /// Returns the verified ID of the block of `height` from the history stores. For a block of
+    /// protocol version 1, each call continues to follow the parent IDs.
+    pub fn find_published_block_id(&self, height: Height) -> Option<BlockId> {
+        self.open_published()?.find_block_id(height)
+    }
+
     /// Returns `None` if the node has no history store.
     pub(crate) fn open_published(&self) -> Option<PublishedReader<'_>> {
         Some(PublishedReader {
@@ -173,11 +179,14 @@ impl PublishedReader<'_> {
     }
 
     pub fn read_block(&self, height: Height) -> Option<Block> {
-        let block_id = match self.read_history_record(height)?.entry.block {
-            HistoryBlock::Recorded(block) => block.block_id,
-            HistoryBlock::AncestorOf(last_height) => self.find_ancestor_id(height, last_height)?,
-        };
-        self.fetch_block(height, block_id)
+        self.fetch_block(height, self.find_block_id(height)?)
+    }
+
+    fn find_block_id(&self, height: Height) -> Option<BlockId> {
+        match self.read_history_record(height)?.entry.block {
+            HistoryBlock::Recorded(block) => Some(block.block_id),
+            HistoryBlock::AncestorOf(last_height) => self.find_ancestor_id(height, last_height),
+        }
     }
 
     /// No hash covers a published certificate, so this takes the one in the block's child.

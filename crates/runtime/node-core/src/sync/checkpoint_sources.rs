@@ -11,7 +11,7 @@ use dervanta_sync::{
     CheckpointError, CheckpointSource, LocalChain, PauseStatement, PendingCheckpoints, PinnedBlock,
     TrustRoot,
 };
-use dervanta_types::{Checkpoint, GenesisHeader, Height, HistoryBlock, HistoryRecord};
+use dervanta_types::{BlockId, Checkpoint, GenesisHeader, Height, HistoryBlock, HistoryRecord};
 use tracing::warn;
 
 use super::checkpoint_urls::CheckpointUrls;
@@ -42,6 +42,10 @@ pub(super) struct CheckpointSources {
     has_confirmation: bool,
     /// The pinned block, until the chain is known to contain it.
     pending_block: Option<PinnedBlock>,
+    /// The last height of protocol version 1, if the pinned block is below it.
+    pin_record_height: Option<Height>,
+    /// The proven block of `pin_record_height`.
+    pin_descendant: Option<PinnedBlock>,
     key_directory: StoragePath,
     has_reported_expiry: bool,
     /// The monotonic time and the tip of the last check for a pending checkpoint that needs a warning.
@@ -68,6 +72,8 @@ impl CheckpointSources {
             reported_pause: None,
             has_confirmation: false,
             pending_block: config.pinned_block,
+            pin_record_height: None,
+            pin_descendant: None,
             key_directory,
             has_reported_expiry: false,
             last_warning_check: None,
@@ -136,8 +142,8 @@ impl CheckpointSources {
         Ok(())
     }
 
-    /// Records that the snapshot of `height` is about to replace the state. The fetcher jumps over a
-    /// pinned block only once a peer has proven it.
+    /// Records that the snapshot of `height` is about to replace the state, after a peer has proven
+    /// the pinned block.
     pub fn record_snapshot(&mut self, height: Height) -> Result<()> {
         match self.pending_block.filter(|block| block.height <= height) {
             Some(block) => self.store_verified_block(block),
@@ -145,22 +151,43 @@ impl CheckpointSources {
         }
     }
 
-    /// Returns the height of the pinned block, if the tip has passed it without a comparison.
+    /// Returns the height of the history record that the comparison of the pinned block needs next,
+    /// if the tip has passed that block without one.
     pub fn get_uncompared_height(&self) -> Option<Height> {
-        Some(self.pending_block?.height).filter(|&height| height <= self.chain.head.get_height())
+        let height = self.pending_block?.height;
+        let is_needed = height <= self.chain.head.get_height() && self.pin_descendant.is_none();
+        is_needed.then_some(self.pin_record_height.unwrap_or(height))
+    }
+
+    /// Returns the last block of protocol version 1, while its ancestor awaits the comparison.
+    pub fn get_pin_descendant(&self) -> Option<PinnedBlock> {
+        self.pending_block.and(self.pin_descendant)
     }
 
     /// Compares the pinned block with a peer's `record`, if that is the true one of its height.
     pub fn handle_history_record(&mut self, record: &HistoryRecord) -> Result<()> {
-        if let Some(block) = self.pending_block.filter(|block| block.height == record.get_height())
-            && let HistoryBlock::Recorded(recorded) = record.entry.block
-            && self.chain.stored.verify_history_record(record)
+        let height = record.get_height();
+        if self.get_uncompared_height() != Some(height)
+            || !self.chain.stored.verify_history_record(record)
         {
-            block.check_block(block.height, recorded.block_id)?;
-            self.pending_block = None;
-            self.store_verified_block(block)?;
+            return Ok(());
+        }
+        match record.entry.block {
+            HistoryBlock::AncestorOf(last_height) => self.pin_record_height = Some(last_height),
+            HistoryBlock::Recorded(block) if self.pin_record_height.is_some() => {
+                self.pin_descendant = Some(PinnedBlock { height, block_id: block.block_id })
+            }
+            HistoryBlock::Recorded(block) => self.compare_pinned_block(block.block_id)?,
         }
         Ok(())
+    }
+
+    /// Fails unless the pinned block has `block_id`, which is proven to be the chain's at its height.
+    pub fn compare_pinned_block(&mut self, block_id: BlockId) -> Result<()> {
+        let Some(block) = self.pending_block else { return Ok(()) };
+        block.check_block(block.height, block_id)?;
+        self.pending_block = None;
+        self.store_verified_block(block)
     }
 
     fn get_genesis(&self) -> &GenesisHeader {

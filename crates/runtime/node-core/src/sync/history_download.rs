@@ -8,7 +8,7 @@ use dervanta_chain::{BlockArchive, Chain, ChainError, PublishedArchive, Verified
 use dervanta_history_store::{HistoryStore, SEGMENT_HEIGHT_COUNT, StoreManifest};
 use dervanta_sync::{FinalityVerifier, PinnedBlock, TrustRoot};
 use dervanta_transfer::FinalityVerdict;
-use dervanta_types::{BlockId, Checkpoint, FinalBlock, Height};
+use dervanta_types::{BlockId, Checkpoint, FinalBlock, Height, HistoryBlock};
 
 use super::backoff::Backoff;
 use super::history_availability::StoreAvailability;
@@ -58,6 +58,7 @@ pub struct HistoryDownloader {
     measurement: Option<(usize, Duration)>,
     verifier: TrustRoot<Chain>,
     pinned_block: Option<PinnedBlock>,
+    pin_backoff: Backoff,
     /// It stays until the tip reaches it, because a store lacks the newest heights.
     checkpoint: Option<Checkpoint>,
     /// The tip's height after the last update, so that another one shows the progress of peers.
@@ -96,6 +97,7 @@ impl HistoryDownloader {
             verifier: TrustRoot::new(chain.clone(), chain.head.get_genesis().header.clone()),
             measurement: None,
             pinned_block,
+            pin_backoff: Backoff::default(),
             checkpoint: None,
             expected_height: chain.head.get_height(),
             peer_progress_time: Duration::ZERO,
@@ -119,6 +121,7 @@ impl HistoryDownloader {
     ) -> anyhow::Result<(Option<TipUpdate>, Duration)> {
         self.sort_sources(now);
         self.poll_manifests(now);
+        self.poll_pinned_block(now)?;
         let has_backfilled =
             self.backfill_gaps(now)? || self.search_gaps(now)? || self.import_results(now)?;
         let height = self.chain.head.get_height();
@@ -288,8 +291,37 @@ impl HistoryDownloader {
         Ok(None)
     }
 
+    fn prove_block(&self, source: &HistorySource, height: Height) -> Option<HistoryBlock> {
+        source.prove_block(height, &self.checkpoint?, &self.chain.head.get_genesis().chain_id)
+    }
+
     fn prove_block_id(&self, source: &HistorySource, height: Height) -> Option<BlockId> {
-        source.prove_block_id(height, &self.checkpoint?, &self.chain.head.get_genesis().chain_id)
+        let HistoryBlock::Recorded(block) = self.prove_block(source, height)? else { return None };
+        Some(block.block_id)
+    }
+
+    /// Compares the pinned block with the stores' history, if the tip has passed it without that.
+    fn poll_pinned_block(&mut self, now: Duration) -> anyhow::Result<()> {
+        let stored = &self.chain.stored;
+        let Some(pin) = self.pinned_block.filter(|&pin| {
+            pin.height <= stored.get_height()
+                && stored.get_manifest().get_fields().verified_block != Some(pin)
+        }) else {
+            return Ok(());
+        };
+        if !self.pin_backoff.is_due(now) || self.list_available_indices().is_empty() {
+            return Ok(());
+        }
+        self.pin_backoff.record_failure(now, POLL_INTERVAL);
+        (stored.find_published_block_id(pin.height))
+            .map_or(Ok(()), |block_id| self.compare_pinned_block(pin, block_id))
+    }
+
+    /// Fails unless `pin` has the proven `block_id`.
+    fn compare_pinned_block(&self, pin: PinnedBlock, block_id: BlockId) -> anyhow::Result<()> {
+        pin.check_block(pin.height, block_id)?;
+        let manifest = self.chain.stored.get_manifest();
+        Ok(manifest.edit_fields(|manifest| manifest.verified_block = Some(pin))?)
     }
 
     fn fetch_block(&mut self, source_index: usize) -> Option<FinalBlock> {
@@ -326,12 +358,14 @@ impl HistoryDownloader {
         };
         let skipped_heights = self.expected_height.get_next()..=height;
         if let Some(pin) = self.pinned_block.filter(|pin| skipped_heights.contains(&pin.height)) {
-            let Some(block_id) = self.prove_block_id(source, pin.height) else { return Ok(None) };
-            pin.check_block(pin.height, block_id)?;
-            self.chain
-                .stored
-                .get_manifest()
-                .edit_fields(|manifest| manifest.verified_block = Some(pin))?;
+            match self.prove_block(source, pin.height) {
+                Some(HistoryBlock::Recorded(block)) => {
+                    self.compare_pinned_block(pin, block.block_id)?
+                }
+                // Its headers are compared after the jump, and the node signs nothing until then.
+                Some(HistoryBlock::AncestorOf(_)) => {}
+                None => return Ok(None),
+            }
         }
         let attempts = &mut self.snapshot_attempts;
         Ok(attempts.fetch_snapshot(&self.chain, source, (height, anchor_id), free_bytes)?)

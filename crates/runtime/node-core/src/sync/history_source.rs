@@ -60,13 +60,14 @@ impl HistorySource {
         self.check_result(self.store.read_snapshot_chunk(height, index))?
     }
 
-    /// Returns the ID of the block of `height`, if the published records link it to `checkpoint`.
-    pub fn prove_block_id(
+    /// Returns how the history commits to the block of `height`, if the published records link it
+    /// to `checkpoint`.
+    pub fn prove_block(
         &self,
         height: Height,
         checkpoint: &Checkpoint,
         chain_id: &ChainId,
-    ) -> Option<BlockId> {
+    ) -> Option<HistoryBlock> {
         let (previous_leaves, mut leaves) =
             (std::mem::take(&mut *self.path_leaves.lock()), BTreeMap::new());
         let mut load_leaf = |height| {
@@ -83,8 +84,7 @@ impl HistorySource {
             return None;
         }
         *self.path_leaves.lock() = leaves;
-        let HistoryBlock::Recorded(block) = proof.leaf.block else { return None };
-        Some(block.block_id)
+        Some(proof.leaf.block)
     }
 
     fn read_record<T: Versioned + serde::de::DeserializeOwned>(

@@ -128,6 +128,10 @@ impl SyncService {
         seeds: Vec<ValidatorId>,
         get_unsent_bytes: impl Fn(ValidatorId) -> usize,
     ) -> Result<Vec<SyncOutput>> {
+        let descendant = self.checkpoints.get_pin_descendant();
+        if let Some(block_id) = self.fetcher.poll_pinned_ancestor(now, descendant) {
+            self.checkpoints.compare_pinned_block(block_id)?;
+        }
         self.checkpoints.poll_checkpoints()?;
         let (local_state, trust_root) =
             (self.read_local_state(seeds), &mut self.checkpoints.trust_root);
@@ -354,7 +358,9 @@ impl SyncService {
         info!(height = offer.height.0, peer_count = supporters.len(), "verifying the snapshot");
         match verify_snapshot(&self.chain, download, &offer.anchor) {
             Ok(snapshot) => {
-                self.checkpoints.record_snapshot(offer.height)?;
+                if self.fetcher.has_proven_pinned_block() {
+                    self.checkpoints.record_snapshot(offer.height)?;
+                }
                 self.outputs.push(SyncOutput::InstallSnapshot(Box::new(snapshot)));
                 Ok(())
             }

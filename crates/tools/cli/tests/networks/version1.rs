@@ -4,6 +4,8 @@ use std::fs;
 use std::ops::Range;
 
 use dervanta_client::{List, NodeClient, WalletFile};
+use dervanta_devnet::files::read_log_tail;
+use dervanta_devnet::testing::wait_until;
 use dervanta_types::api::ReadOptions;
 use dervanta_types::marketplace::{ListOptions, TicketResult};
 use dervanta_types::{AccountId, Height};
@@ -125,6 +127,32 @@ async fn continues_from_different_tips_with_the_stored_history() {
     // Earlier releases refuse a directory with this marker, instead of deleting its blocks.
     let marker = fs::read(chain.workspace.get_path("devnet/nodes/0/data/chain-id")).unwrap();
     assert_eq!(marker[0], 3);
+}
+
+#[tokio::test]
+async fn node_without_data_syncs_past_a_pinned_block_of_version_1_and_compares_it() {
+    let (mut chain, index) = (StoredDevnet::open_fixture(1, PORTS).await, 3);
+    for index in 0..4 {
+        let arguments = ["--snapshot-interval", "4"].map(String::from);
+        chain.devnet.edit_node_command(index, |command| command.extend(arguments));
+    }
+    chain.start_nodes(0..4).await;
+    let archive = NodeClient::new(&chain.devnet.get_manifest().nodes[0].api_url);
+    let block_id = archive.get_block(Height(20)).await.unwrap().block_id;
+    chain.devnet.edit_node_command(index, |command| {
+        command.extend(["--checkpoint".into(), format!("20:{block_id}")]);
+    });
+    chain.devnet.kill_node(index);
+    fs::remove_dir_all(chain.workspace.get_path("devnet/nodes/3/data")).unwrap();
+    chain.start_nodes([index]).await;
+
+    chain.devnet.edit_node_command(index, |command| {
+        *command.last_mut().unwrap() = format!("19:{block_id}");
+    });
+    chain.devnet.restart_node(index).unwrap();
+    wait_until("the exit", async || !chain.devnet.reap_nodes().is_empty()).await;
+    let log = read_log_tail(&chain.devnet.get_log_path(index));
+    assert!(log.contains("final block 19 has ID"), "{log}");
 }
 
 #[tokio::test]

@@ -8,6 +8,7 @@ use std::time::Duration;
 use dervanta_history_store::{HistoryStore, HistoryStoreError, ObjectSource, RecordKind};
 use dervanta_log_capture::capture_events;
 use dervanta_storage::{StorageError, StoragePath};
+use dervanta_sync::PinnedBlock;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Checkpoint, Height};
 
@@ -84,6 +85,22 @@ fn node_without_a_responsive_peer_syncs_from_the_true_store_and_takes_nothing_fr
 
         download_history(&mut node, &[&forger, &peer], Some(checkpoint));
         assert_blocks(&node, &peer, first_height, 100);
+    }
+}
+
+#[test]
+fn store_compares_a_pinned_block_that_the_tip_has_passed() {
+    let mut node = Fixture::with_options(YEAR_MS, false);
+    let (peer, checkpoint) = publish_chain(&node, 0);
+    download_history(&mut node, &[&peer], Some(checkpoint));
+    let block_id = peer.chain.stored.find_block_id(Height(10)).unwrap();
+    for (height, is_contained) in [(11, false), (10, true)] {
+        let pin = Some(PinnedBlock { height: Height(height), block_id });
+        let mut downloader =
+            HistoryDownloader::new(node.chain.clone(), vec![open_store(&peer)], pin);
+        assert_eq!(downloader.run_step(Duration::ZERO, None, u64::MAX).is_ok(), is_contained);
+        let verified_block = node.chain.stored.get_manifest().get_fields().verified_block;
+        assert_eq!(verified_block, pin.filter(|_| is_contained));
     }
 }
 
