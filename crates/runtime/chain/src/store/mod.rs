@@ -59,7 +59,7 @@ pub(crate) struct Store {
     pub manifest: ManifestFile,
     /// Only an archive has them, and so repairs its results.
     pub results_digests: Option<DigestFile>,
-    /// The proven part of the results that an archive cannot recompute.
+    /// The proven part of the results that the node cannot recompute. `None` if it is read-only.
     pub imported_results: Option<HeightLog>,
     /// It grows with the chain's age, so only an archive has one.
     draw_index: Option<DrawIndex>,
@@ -87,10 +87,9 @@ impl Store {
         }
         if is_archive || was_archive {
             store.results_digests = Some(DigestFile::open(&store.directory)?);
-            store.imported_results =
-                Some(HeightLog::open(store.directory.join("imported-results"))?);
             store.draw_index = Some(DrawIndex::open(&store.directory)?);
         }
+        store.imported_results = Some(HeightLog::open(store.directory.join("imported-results"))?);
         Ok(store)
     }
 
@@ -210,11 +209,9 @@ impl Store {
 
     /// Recovery does not restore the draw index for these `results`, so that is durable before them.
     pub fn write_imported_results(&self, results: &BlockResults) -> Result<(), ChainError> {
-        let (Some(log), Some(index)) = (&self.imported_results, &self.draw_index) else {
-            return Ok(());
-        };
+        let Some(log) = &self.imported_results else { return Ok(()) };
         self.index_finished_draws(results)?;
-        index.sync_entries()?;
+        self.draw_index.as_ref().map_or(Ok(()), DrawIndex::sync_entries)?;
         // The repairs from peers and from history stores run on different threads.
         let _guard = self.pruning_lock.lock();
         log.write(results.height.0, &encode_versioned(results))?;
@@ -323,6 +320,7 @@ impl Store {
         let height =
             self.logs.blocks.get_range().map_or(height.0, |range| height.0.min(*range.start()));
         self.logs.results.prune_before(height)?;
+        self.imported_results.iter().try_for_each(|log| log.prune_before(height))?;
         self.restore_leaves()?;
         self.leaves.sync_leaves()?;
         let provable_height = min_provable_height.map_or(u64::MAX, |height| height.0);

@@ -1,7 +1,7 @@
-//! Takes from an untrusted source the results that an archive cannot recompute.
+//! Takes from an untrusted source the results that the node cannot recompute.
 //!
 //! They lack the fields that no hash covers, so their heights stay missing from the results log, and
-//! are still recomputed if the lost blocks arrive.
+//! an archive still recomputes them if the lost blocks arrive.
 
 use dervanta_ledger::{compute_max_entry_results_bytes, decode_proven_results};
 use dervanta_storage::HeightSet;
@@ -10,14 +10,40 @@ use dervanta_types::Height;
 use crate::{ChainError, StoredChain};
 
 impl StoredChain {
-    /// Returns the heights that have a history record but no results, and whose replay needs a block
-    /// that no peer supplies.
+    /// Returns the heights that have a history record but no results, which the node cannot recompute.
     pub fn get_importable_heights(&self) -> HeightSet {
-        let (mut heights, unavailable_height) = (HeightSet::new(), self.get_unavailable_height().0);
-        let Some(log) = self.store.imported_results.as_ref().filter(|_| unavailable_height > 0)
-        else {
-            return heights;
+        let mut heights = match self.is_archive() {
+            true => self.find_unreplayable_heights(),
+            false => self.find_lost_retained_heights(),
         };
+        let Some(log) = self.store.imported_results.as_ref().filter(|_| !heights.is_empty()) else {
+            return HeightSet::new();
+        };
+        let missing_records = self.get_missing_heights(&self.store.logs.history);
+        for excluded_heights in log.get_intact_heights().into_iter().chain(missing_records) {
+            heights.remove(excluded_heights);
+        }
+        heights
+    }
+
+    /// Returns the retained heights whose results a pruning node has lost.
+    fn find_lost_retained_heights(&self) -> HeightSet {
+        let log = &self.store.logs.results;
+        let (mut heights, oldest_height) =
+            (self.get_missing_heights(log), self.get_oldest_height());
+        if let Some(range) = log.get_range().filter(|range| *range.start() > oldest_height.0) {
+            heights.insert(oldest_height.0..=range.start() - 1);
+        }
+        heights.remove(0..=oldest_height.0.saturating_sub(1));
+        heights
+    }
+
+    /// Returns an archive's heights without results whose replay needs a block that no peer supplies.
+    fn find_unreplayable_heights(&self) -> HeightSet {
+        let (mut heights, unavailable_height) = (HeightSet::new(), self.get_unavailable_height().0);
+        if unavailable_height == 0 {
+            return heights;
+        }
         let missing_blocks = self.get_missing_block_heights();
         for (first_height, last_height) in
             self.get_missing_results_heights().into_iter().map(|gap| gap.into_inner())
@@ -29,10 +55,6 @@ impl StoredChain {
             {
                 heights.insert(first_height.max(*gap.start())..=last_height);
             }
-        }
-        let missing_records = self.get_missing_heights(&self.store.logs.history);
-        for excluded_heights in log.get_intact_heights().into_iter().chain(missing_records) {
-            heights.remove(excluded_heights);
         }
         heights
     }

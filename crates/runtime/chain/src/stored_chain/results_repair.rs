@@ -1,4 +1,4 @@
-//! Finds an archive's damaged block results, and replaces them with a peer's copy.
+//! Finds damaged block results, and replaces them with a peer's copy.
 
 use dervanta_storage::RecordReader;
 use dervanta_sync::ResultsDigest;
@@ -32,11 +32,20 @@ impl StoredChain {
             .find(|reader| reader.verify_checksum().is_ok())
     }
 
-    /// Reads an archive's results of `height`, and restores their digest and their entries of the
+    /// Reads the results of `height`, and restores an archive's digest and its entries of the
     /// draw index. Returns their size in bytes, or 0 if they are absent or damaged.
     pub fn scrub_results(&self, height: Height) -> Result<usize, ChainError> {
         let store = &self.store;
-        let Some(digests) = &store.results_digests else { return Ok(0) };
+        let Some(digests) = &store.results_digests else {
+            if height < self.get_oldest_height() {
+                return Ok(0);
+            }
+            return Ok(self.open_results_record(height).map_or_else(
+                // This read reports the damage.
+                || store.logs.read_results_bytes(height).map_or(0, |record| record.len()),
+                |reader| reader.get_payload_bytes(),
+            ));
+        };
         let Some(results) = store.logs.read_results(height) else {
             let Some(results) = store.read_imported_results(height) else { return Ok(0) };
             return store.index_finished_draws(&results).map(|()| get_encoded_size(&results));

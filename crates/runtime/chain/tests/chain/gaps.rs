@@ -436,6 +436,44 @@ async fn serves_imported_results_without_draw_events_until_their_blocks_arrive()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn pruning_node_imports_the_results_that_it_has_lost() {
+    for is_whole_log_lost in [false, true] {
+        let mut fixture = Fixture::new();
+        (fixture.options.is_archive, fixture.options.retained_block_count) = (false, 40);
+        let mut node = fixture.start_node().await;
+        let transaction = fixture.sign_transfer(0, 5, 1);
+        node.commit_empty_blocks(1);
+        node.commit_transactions(std::slice::from_ref(&transaction));
+        node.commit_empty_blocks(20);
+        node.stop_node().await;
+        fixture.start_node().await.stop_node().await;
+        let (records, path) = (read_records(&fixture), fixture.get_data_path("results"));
+        if is_whole_log_lost {
+            fs::remove_dir_all(path).unwrap();
+        } else {
+            let path = path.join(format!("{:020}.segment", 1));
+            let (mut bytes, record) = (fs::read(&path).unwrap(), &records[&("results", 2)]);
+            let offset = bytes.windows(record.len()).position(|window| window == record).unwrap();
+            bytes[offset + record.len() / 2] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+
+        let node = fixture.start_node().await;
+        node.certify_state();
+        let stored = node.chain.stored.clone();
+        stored.scrub_results(Height(2)).unwrap();
+        assert!(stored.get_importable_heights().contains(&2));
+        assert!(!stored.import_results(Height(2), &records[&("results", 3)]).unwrap());
+        for height in stored.get_importable_heights().into_iter().flatten() {
+            stored.repair_results(Height(height), &records[&("results", height)]).unwrap();
+        }
+        assert!(stored.get_importable_heights().is_empty());
+        let response = node.api.get_receipts(&[fixture.create_query(&transaction)], 0).await;
+        assert!(response.results[0].receipt_proof.is_some(), "{response:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn imported_receipt_with_a_distant_expiry_is_found() {
     let mut fixture = Fixture::with_parameters(Parameters::default());
     fixture.options.snapshot_interval = 20;

@@ -28,8 +28,8 @@ enum Position {
     PassEnd,
 }
 
-/// Verifies the checksums of every snapshot, history leaf, block and history record, and of an
-/// archive's results. Each read reports the damage that it finds to the chain.
+/// Verifies the checksums of every snapshot, history leaf, block, history record and results
+/// record. Each read reports the damage that it finds to the chain.
 pub struct Scrubber {
     pass_interval: Duration,
     position: Position,
