@@ -10,7 +10,7 @@ use crate::row_tally::{RowAggregate, Tally, Total, verify_total};
 
 /// A job starts no further pass after this many aggregates, so that the next job sees new arrivals.
 const MAX_CHECK_COUNT: usize = 32;
-/// Number of aggregates in one pass whose senders are not primaries.
+/// Number of aggregates in one pass that are direct votes, or whose senders are not primaries.
 const MAX_SECONDARY_COUNT: usize = 8;
 
 /// A bounded part of the search among the row aggregates of one vote.
@@ -77,14 +77,16 @@ impl SearchJob {
         }
     }
 
-    /// Returns at most one aggregate of each row: those of primaries, and those of other senders in
-    /// the rows with the fewest checked signers.
+    /// Returns disjoint aggregates: those of primaries, and those of other senders and the direct
+    /// votes in the rows with the fewest checked signers.
     fn list_candidates(&self) -> Vec<Arc<RowAggregate>> {
         let mut rows = Vec::from_iter(self.tally.iter_rows());
-        rows.sort_by_key(|row| row.count_checked_signers());
+        rows.sort_by_cached_key(|row| row.count_checked_signers());
         let (mut candidates, mut others): (Vec<_>, Vec<_>) = (rows.into_iter())
-            .filter_map(|row| row.find_candidate().cloned())
-            .partition(|held| held.class == SenderClass::Primary);
+            .flat_map(|row| row.iter_candidates().take(MAX_SECONDARY_COUNT).cloned())
+            .partition(|held| held.class == SenderClass::Primary && !held.is_direct_vote);
+        // A direct vote adds one signer, so a flood of them must not delay the sums of other rows.
+        others.sort_by_key(|held| held.is_direct_vote);
         others.truncate(MAX_SECONDARY_COUNT);
         candidates.append(&mut others);
         candidates

@@ -1,4 +1,4 @@
-//! The vote collector: adds one aggregate of each row into a certificate.
+//! The vote collector: adds one aggregate of each row, and the direct votes, into a certificate.
 //!
 //! The replica itself verifies only the total of the primaries' aggregates, until one such total has
 //! failed at the height. Every other check is part of a [`SearchJob`].
@@ -13,7 +13,7 @@ use dervanta_types::{Bitmap, Certificate, Height, ValidatorId, Vote};
 use crate::aggregate_search::{SearchJob, SearchResult};
 use crate::environment::Environment;
 use crate::roles::SenderClass;
-use crate::row_tally::{RowAggregate, Tally, Total, verify_total};
+use crate::row_tally::{Row, RowAggregate, Tally, Total, verify_total};
 use crate::{Grid, ValidatorSet};
 
 /// A correct aggregator reports a few votes in each of the two views that a collector follows.
@@ -47,13 +47,14 @@ pub(crate) struct Collector {
 }
 
 impl Collector {
-    /// Holds the aggregate of `sender`'s row, replacing its earlier, smaller one.
+    /// Holds the aggregate of `sender`'s row, replacing its earlier, smaller one. If the collector
+    /// `is_waiting`, one that has only the sender's vote is a direct vote, and is held beside that.
     pub fn add_aggregate(
         &mut self,
         env: &mut Environment,
         validators: &ValidatorSet,
         (sender, class): (ValidatorId, SenderClass),
-        vote: Vote,
+        (vote, is_waiting): (Vote, bool),
         columns: &Bitmap,
         signature: BlsSignature,
     ) {
@@ -81,6 +82,7 @@ impl Collector {
                 .filter_map(|column| grid.get_position(row, column))
                 .collect(),
             signature,
+            is_direct_vote: is_waiting && columns.iter_positions().eq([grid.get_column(position)]),
         };
         let session = self.sessions.entry(vote).or_default();
         if session.tally.add_claim(aggregate) {
@@ -94,15 +96,15 @@ impl Collector {
         self.senders.values_mut().for_each(|sender| sender.votes.retain(&is_needed));
     }
 
-    /// Returns the positions of the matching vote that has the most, by the largest aggregate of each
-    /// row. With `needs_check`, only the aggregates that a job has checked count.
+    /// Returns the positions of the matching vote that has the most that a certificate can combine.
+    /// With `needs_check`, only the aggregates that a job has checked count.
     pub fn find_most_signers(&self, needs_check: bool, is_match: impl Fn(&Vote) -> bool) -> Bitmap {
         let list_signers = |tally: &Tally| -> Bitmap {
-            let aggregates = tally.iter_rows().filter_map(|row| match needs_check {
-                true => row.checked.as_ref(),
-                false => row.find_largest(SenderClass::Offender),
-            });
-            aggregates.flat_map(|held| held.positions.iter().copied()).collect()
+            let aggregates = match needs_check {
+                true => Vec::from_iter(tally.iter_checked()),
+                false => Vec::from_iter(tally.iter_rows().flat_map(Row::iter_claimed)),
+            };
+            aggregates.iter().flat_map(|held| held.positions.iter().copied()).collect()
         };
         let sessions = self.sessions.iter().filter(|(vote, _)| is_match(vote));
         let signers = sessions.map(|(_, session)| list_signers(&session.tally));

@@ -33,11 +33,13 @@ pub(crate) struct Environment {
     pub actions: Vec<Action>,
     /// Messages to handle before the poll returns: those to self, and deferred ones.
     pub inbox: VecDeque<(ValidatorId, Message)>,
-    /// Empty while `is_in_both_grids`.
+    /// Empty while `is_in_both_grids`, unless the node [lacks neighbours](Self::lacks_neighbours).
     pub sources: Sources,
     pub subscribers: Subscribers,
     /// Whether the local validator is in the current set and in that of the next epoch.
     pub is_in_both_grids: bool,
+    /// `false` once the host has found that no validator can dial this node.
+    pub is_dialable: bool,
     is_in_grid: bool,
     row_peers: Vec<ValidatorId>,
     column_peers: Vec<ValidatorId>,
@@ -72,6 +74,7 @@ impl Environment {
             sources: Sources::default(),
             subscribers: Subscribers::new(config.seed),
             is_in_both_grids: false,
+            is_dialable: true,
             is_in_grid: false,
             row_peers: Vec::new(),
             column_peers: Vec::new(),
@@ -164,14 +167,28 @@ impl Environment {
         1 + self.filter_connected(&self.row_peers).len()
     }
 
+    /// Returns whether the local row has other members, and none is connected.
+    pub fn is_row_unreachable(&self) -> bool {
+        !self.row_peers.is_empty() && !self.row_peers.iter().any(|&peer| self.is_connected(peer))
+    }
+
+    /// Returns whether broadcasts may have no path to this node: no neighbour is connected, or nobody
+    /// can dial it and at most half are.
+    pub fn lacks_neighbours(&self) -> bool {
+        let peers = self.row_peers.iter().chain(&self.column_peers);
+        let max_count = if self.is_dialable { 0 } else { self.count_neighbours() / 2 };
+        self.count_neighbours() > 0
+            && peers.filter(|&&peer| self.is_connected(peer)).nth(max_count).is_none()
+    }
+
     /// Returns up to `count` of `peers`, chosen at random.
     pub fn sample_peers(&mut self, peers: &[ValidatorId], count: usize) -> Vec<ValidatorId> {
         let indices = self.sampler.sample_distinct(peers.len() as u64, count);
         indices.into_iter().map(|index| peers[index as usize]).collect()
     }
 
-    /// Returns up to `count` connected neighbours outside `excluded`, chosen at random. An
-    /// observer's neighbours are its sources.
+    /// Returns up to `count` connected neighbours outside `excluded`, chosen at random. Sources
+    /// count as neighbours of an observer, and of a validator that lacks neighbours.
     pub fn sample_neighbours(
         &mut self,
         count: usize,
@@ -182,6 +199,10 @@ impl Environment {
         } else {
             self.filter_connected(self.sources.iter_peers())
         };
+        if self.is_in_both_grids {
+            let sources = self.sources.iter_peers().filter(|&&peer| !self.is_neighbour(peer));
+            peers.extend(self.filter_connected(sources));
+        }
         peers.retain(|peer| !excluded.contains(peer));
         self.sample_peers(&peers, count)
     }

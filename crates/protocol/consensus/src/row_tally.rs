@@ -20,73 +20,158 @@ pub(crate) struct RowAggregate {
     /// Ascending positions of the signers.
     pub positions: Vec<usize>,
     pub signature: BlsSignature,
+    /// Whether it is only the sender's own vote, which counts beside another aggregate of the row.
+    pub is_direct_vote: bool,
 }
 
+/// An aggregate that competes with the others of its row.
+#[derive(Clone)]
+struct Claim {
+    aggregate: Arc<RowAggregate>,
+    /// The number of its signers that have no direct vote.
+    indirect_count: usize,
+}
+
+#[derive(Clone)]
+struct DirectVote {
+    aggregate: Arc<RowAggregate>,
+    is_checked: bool,
+}
+
+/// A certificate counts each signer once, so a row contributes one aggregate and the direct votes
+/// outside it. Aggregates compete by their other signers, or one that repeats the direct votes could
+/// displace one that adds to them.
 #[derive(Clone, Default)]
 pub(crate) struct Row {
     /// The largest aggregate of each sender, valid or not.
-    claims: BTreeMap<ValidatorId, Arc<RowAggregate>>,
-    /// The largest aggregate that has passed a check. Its error may have cancelled another's.
-    pub checked: Option<Arc<RowAggregate>>,
+    claims: BTreeMap<ValidatorId, Claim>,
+    /// The best aggregate that has passed a check. Its error may have cancelled another's.
+    checked: Option<Claim>,
+    /// By position, valid or not.
+    direct_votes: BTreeMap<usize, DirectVote>,
 }
 
 impl Row {
     pub fn count_checked_signers(&self) -> usize {
-        self.checked.as_ref().map_or(0, |held| held.positions.len())
+        self.iter_checked().map(|held| held.positions.len()).sum()
     }
 
     /// Returns the largest aggregate whose sender has at least the priority of `last_class`.
     pub fn find_largest(&self, last_class: SenderClass) -> Option<&Arc<RowAggregate>> {
-        let aggregates = self.claims.values().chain(&self.checked);
+        let aggregates = self.iter_claims().map(|claim| &claim.aggregate);
         aggregates.filter(|held| held.class <= last_class).max_by_key(|held| held.positions.len())
     }
 
-    fn count_claimed_signers(&self) -> usize {
-        self.find_largest(SenderClass::Offender).map_or(0, |held| held.positions.len())
+    /// Returns the aggregates with the most signers together, valid or not. They are disjoint.
+    pub fn iter_claimed(&self) -> impl Iterator<Item = &Arc<RowAggregate>> {
+        let best = self.iter_claims().max_by_key(|claim| claim.indirect_count);
+        let votes = self.iter_votes_outside(best).map(|vote| &vote.aggregate);
+        best.map(|claim| &claim.aggregate).into_iter().chain(votes)
     }
 
-    /// Returns the next aggregate to check. Only a primary gains priority by claiming more signers.
-    pub fn find_candidate(&self) -> Option<&Arc<RowAggregate>> {
-        let checked_sender = self.checked.as_ref().map(|held| held.sender);
-        let min_count = self.count_checked_signers() + 1;
-        self.claims.values().filter(|held| held.positions.len() >= min_count).min_by_key(|held| {
-            let size = if held.class == SenderClass::Primary { held.positions.len() } else { 0 };
+    /// Returns the next disjoint aggregates to check: one that adds a signer, or else the direct votes
+    /// that do. Only a primary gains priority by claiming more signers.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = &Arc<RowAggregate>> {
+        let checked = self.checked.as_ref();
+        let checked_sender = checked.map(|claim| claim.aggregate.sender);
+        let min_count = checked.map_or(0, |claim| claim.indirect_count) + 1;
+        let claims = self.claims.values().filter(|claim| claim.indirect_count >= min_count);
+        let best = claims.min_by_key(|Claim { aggregate: held, indirect_count }| {
+            let size = if held.class == SenderClass::Primary { *indirect_count } else { 0 };
             (held.class, Reverse(size), Some(held.sender) != checked_sender, held.order_key)
-        })
+        });
+        let votes = self.iter_votes_outside(checked);
+        let votes = votes.filter(move |vote| best.is_none() && !vote.is_checked);
+        best.map(|claim| &claim.aggregate).into_iter().chain(votes.map(|vote| &vote.aggregate))
+    }
+
+    /// Returns the aggregates that have passed a check and that a certificate needs. They are disjoint.
+    fn iter_checked(&self) -> impl Iterator<Item = &Arc<RowAggregate>> {
+        let votes = self.iter_votes_outside(self.checked.as_ref()).filter(|vote| vote.is_checked);
+        self.checked.iter().map(|claim| &claim.aggregate).chain(votes.map(|vote| &vote.aggregate))
+    }
+
+    fn iter_claims(&self) -> impl Iterator<Item = &Claim> {
+        self.claims.values().chain(&self.checked)
+    }
+
+    fn iter_votes_outside(&self, claim: Option<&Claim>) -> impl Iterator<Item = &DirectVote> {
+        let positions = claim.map_or(&[][..], |claim| &claim.aggregate.positions);
+        let votes = self.direct_votes.iter();
+        votes.filter(|(position, _)| positions.binary_search(position).is_err()).map(|held| held.1)
+    }
+
+    /// Returns the claims that have `position` among their signers.
+    fn iter_claims_with(&mut self, position: usize) -> impl Iterator<Item = &mut Claim> {
+        let claims = self.claims.values_mut().chain(&mut self.checked);
+        claims.filter(move |claim| claim.aggregate.positions.binary_search(&position).is_ok())
+    }
+
+    fn count_claimed_signers(&self) -> usize {
+        let indirect_count = self.iter_claims().map(|claim| claim.indirect_count).max();
+        self.direct_votes.len() + indirect_count.unwrap_or(0)
+    }
+
+    fn create_claim(&self, aggregate: Arc<RowAggregate>) -> Claim {
+        let is_signer = |position: &&usize| aggregate.positions.binary_search(position).is_ok();
+        let direct_count = self.direct_votes.keys().filter(is_signer).count();
+        Claim { indirect_count: aggregate.positions.len() - direct_count, aggregate }
+    }
+
+    fn remove_senders(&mut self, is_faulty: impl Fn(ValidatorId) -> bool) {
+        self.claims.retain(|&sender, _| !is_faulty(sender));
+        self.checked.take_if(|claim| is_faulty(claim.aggregate.sender));
+        let votes = self.direct_votes.extract_if(.., |_, vote| is_faulty(vote.aggregate.sender));
+        for (position, _) in Vec::from_iter(votes) {
+            self.iter_claims_with(position).for_each(|claim| claim.indirect_count += 1);
+        }
     }
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct Tally {
     rows: BTreeMap<usize, Row>,
-    /// The signers of the largest aggregate of each row, so that a poll below the quorum visits none.
+    /// The signers of [`Row::iter_claimed`] in all rows, so that a poll below the quorum visits none.
     claimed_signer_count: usize,
 }
 
 impl Tally {
-    /// Holds `aggregate` and returns `true`, unless its sender has sent one that is as large.
+    /// Holds `aggregate` and returns `true`, unless its sender has sent one of its kind that is as large.
     pub fn add_claim(&mut self, aggregate: RowAggregate) -> bool {
         let (row, size) = (self.rows.entry(aggregate.row).or_default(), aggregate.positions.len());
-        let is_new =
-            row.claims.get(&aggregate.sender).is_none_or(|held| held.positions.len() < size);
-        if is_new {
-            self.claimed_signer_count += size.saturating_sub(row.count_claimed_signers());
-            row.claims.insert(aggregate.sender, Arc::new(aggregate));
+        let is_known = match aggregate.is_direct_vote {
+            true => row.direct_votes.contains_key(&aggregate.positions[0]),
+            false => (row.claims.get(&aggregate.sender))
+                .is_some_and(|claim| claim.aggregate.positions.len() >= size),
+        };
+        if is_known {
+            return false;
         }
-        is_new
+        let (old_count, aggregate) = (row.count_claimed_signers(), Arc::new(aggregate));
+        if aggregate.is_direct_vote {
+            let position = aggregate.positions[0];
+            row.direct_votes.insert(position, DirectVote { aggregate, is_checked: false });
+            row.iter_claims_with(position).for_each(|claim| claim.indirect_count -= 1);
+        } else {
+            row.claims.insert(aggregate.sender, row.create_claim(aggregate));
+        }
+        self.claimed_signer_count =
+            self.claimed_signer_count - old_count + row.count_claimed_signers();
+        true
     }
 
     pub fn record_passed_check(&mut self, aggregate: Arc<RowAggregate>) {
         let row = self.rows.entry(aggregate.row).or_default();
-        row.checked = Some(aggregate);
+        if !aggregate.is_direct_vote {
+            row.checked = Some(row.create_claim(aggregate));
+        } else if let Some(vote) = row.direct_votes.get_mut(&aggregate.positions[0]) {
+            vote.is_checked = true;
+        }
     }
 
     /// Removes the aggregates of the senders that satisfy `is_faulty`.
     pub fn remove_senders(&mut self, is_faulty: impl Fn(ValidatorId) -> bool) {
-        for row in self.rows.values_mut() {
-            row.claims.retain(|&sender, _| !is_faulty(sender));
-            row.checked.take_if(|held| is_faulty(held.sender));
-        }
+        self.rows.values_mut().for_each(|row| row.remove_senders(&is_faulty));
         self.claimed_signer_count = self.iter_rows().map(Row::count_claimed_signers).sum();
     }
 
@@ -99,11 +184,11 @@ impl Tally {
     }
 
     pub fn iter_checked(&self) -> impl Iterator<Item = &Arc<RowAggregate>> {
-        self.iter_rows().filter_map(|row| row.checked.as_ref())
+        self.iter_rows().flat_map(Row::iter_checked)
     }
 }
 
-/// The result of adding one aggregate from each of some rows.
+/// The result of adding disjoint aggregates.
 pub(crate) enum Total {
     BelowQuorum,
     Invalid,

@@ -118,6 +118,11 @@ impl Replica {
         self.is_checkpoint_pending = is_pending;
     }
 
+    /// Sets whether other validators can dial this node, which is assumed at the start.
+    pub fn set_dialable(&mut self, is_dialable: bool) {
+        self.env.is_dialable = is_dialable;
+    }
+
     /// Validates and stores `input`.
     pub fn handle_input(&mut self, now: Now, input: Input) {
         self.env.clock.set_time(now);

@@ -24,11 +24,14 @@ impl Replica {
     }
 
     /// Keeps an observer subscribed to its sources. A validator that is about to leave the set
-    /// starts an epoch early, so that it misses nothing that its groups must sign.
+    /// starts an epoch early, so that it misses nothing that its groups must sign. One that lacks
+    /// neighbours has sources from its first stall until the neighbours return.
     pub(super) fn maintain_sources(&mut self) {
+        let previous_peers: Vec<_> = self.env.sources.iter_peers().copied().collect();
+        let is_isolated =
+            (!previous_peers.is_empty() || self.is_stalled()) && self.env.lacks_neighbours();
         let env = &mut self.env;
-        let previous_peers: Vec<_> = env.sources.iter_peers().copied().collect();
-        if env.is_in_both_grids {
+        if env.is_in_both_grids && !is_isolated {
             env.sources = Sources::default();
         } else {
             env.sources.remove_expired_peers(&mut env.clock, &env.timing);

@@ -84,13 +84,14 @@ impl Replica {
         let vote = late_vote.or(commits.last().map(|(view, kind)| Vote { height, view, kind }));
         let (env, context) = (&mut self.env, &self.round.context);
         let Participation { heights, last_sent_vote, .. } = &mut self.participation;
-        if let Some(vote) = vote.filter(|_| late_vote.is_some() || context.has_missed_sample)
+        let needs_backups = context.has_missed_sample || env.is_row_unreachable();
+        if let Some(vote) = vote.filter(|_| late_vote.is_some() || needs_backups)
             && last_sent_vote.replace(vote) != Some(vote)
             && let Some(row) = heights[&height].find_row(env.local_id)
         {
             let aggregators = heights[&height].select_aggregators(row);
             let primary_ids = aggregators.primary_ids.iter().filter(|_| late_vote.is_some());
-            let backup_ids = aggregators.backup_ids.iter().filter(|_| context.has_missed_sample);
+            let backup_ids = aggregators.backup_ids.iter().filter(|_| needs_backups);
             let recipients = Vec::from_iter(primary_ids.chain(backup_ids).copied());
             let message = vote.compute_message(&env.chain_id);
             let signature = env.signer.sign_vote(context.parent.version, &message);

@@ -91,8 +91,21 @@ impl Replica {
         self.persist_record(SafetyRecord::Vote(Vote { height, view, kind }));
     }
 
+    /// Returns the local column if votes also go directly to the collectors. Two validators that
+    /// nobody can dial have no link, so their row may have no correct aggregator that reaches both.
+    ///
+    /// Neither crashed aggregators nor a slow network make a dialable validator dial the collectors.
+    fn find_direct_vote_column(&self) -> Option<usize> {
+        let (env, validators) = (&self.env, &self.round.context.validators);
+        let is_due = (env.is_row_unreachable() && self.volunteers.suspects_primaries(env))
+            || (!env.is_dialable && self.is_stalled());
+        let position = is_due.then(|| validators.get_position(env.local_id))??;
+        Some(Grid::new(validators.get_ids().len()).get_column(position))
+    }
+
     /// Sends each logged vote that is still needed. Repeating one is safe even before the fence.
     pub(super) fn send_votes(&mut self) {
+        let direct_column = self.find_direct_vote_column();
         let (env, round) = (&mut self.env, &mut self.round);
         let Some(selection) = &round.selection else { return };
         let safety = self.safety.get_height(round.height);
@@ -106,10 +119,14 @@ impl Replica {
             let attempt = retry.poll_attempt(&mut env.clock, env.timing.retry_interval);
             let mut aggregators = selection.vote_roles.aggregators.list_due_ids(attempt);
             aggregators.extend(reconnected_aggregators.iter().filter(|_| attempt.is_none()));
-            if !aggregators.is_empty() {
+            let collectors = direct_column
+                .map_or_else(Vec::new, |_| selection.vote_roles.collectors.list_due_ids(attempt));
+            if !aggregators.is_empty() || !collectors.is_empty() {
                 let message = vote.compute_message(&env.chain_id);
                 let signature = env.signer.sign_vote(round.context.parent.version, &message);
                 env.send_message(&aggregators, Message::Vote(vote, signature));
+                let columns = Bitmap::from_iter(direct_column);
+                env.send_message(&collectors, Message::RowAggregate { vote, columns, signature });
             }
         }
     }
@@ -152,14 +169,23 @@ impl Replica {
     ) {
         let Round { collector, context, selection, height, .. } = &mut self.round;
         let (env, validators) = (&mut self.env, &context.validators);
+        let is_waiting = self.volunteers.expects_volunteers(env);
         if let Some(Selection { vote_roles, .. }) = selection
             && (vote_roles.collectors.contains(env.local_id)
                 || self.volunteers.has_offered(*height))
             && is_vote_needed(self.safety.get_height(*height), &vote)
             && let Some(class) = vote_roles.classify_sender(validators, peer)
-            && (class != SenderClass::Unselected || self.volunteers.expects_volunteers(env))
+            && (class != SenderClass::Unselected || is_waiting)
         {
-            collector.add_aggregate(env, validators, (peer, class), vote, columns, signature);
+            let sender = (peer, class);
+            collector.add_aggregate(
+                env,
+                validators,
+                sender,
+                (vote, is_waiting),
+                columns,
+                signature,
+            );
         }
     }
 

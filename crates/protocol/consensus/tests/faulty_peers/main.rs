@@ -21,4 +21,5 @@ mod subscriptions;
 mod support;
 mod surcharges;
 mod tickets;
+mod undialable;
 mod volunteers;

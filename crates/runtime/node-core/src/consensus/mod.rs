@@ -136,6 +136,7 @@ impl ConsensusDriver {
     ) -> Option<Duration> {
         let now = self.read_now();
         self.replica.set_checkpoint_pending(!self.chain.head.get_pending_checkpoints().is_empty());
+        self.replica.set_dialable(self.host.is_dialable() != Some(false));
         let actions = self.replica.poll_actions(now);
         observe_actions(&self.replica, now, &actions);
         let local_id = self.replica.get_local_id();
