@@ -25,7 +25,7 @@ impl Replica {
     ) -> bool {
         let is_valid = self.round.blocks.contains_key(&block_id) || self.is_header_valid(header);
         if is_valid {
-            let pending = PendingBlock::new(header.clone(), Some(peer));
+            let pending = PendingBlock::new(&self.env, header.clone(), Some(peer));
             self.round.blocks.entry(block_id).or_insert(pending);
             self.round.adopt_own_batch(&mut self.env);
         }

@@ -132,7 +132,7 @@ impl Replica {
         let proposal =
             Proposal { view, signer: env.local_id, header: header.clone(), signature, ticket };
         env.broadcast_artifact(&Artifact::Proposal(proposal.clone()));
-        self.round.blocks.entry(block_id).or_insert(PendingBlock::new(header, None));
+        self.round.blocks.entry(block_id).or_insert(PendingBlock::new(env, header, None));
         if let Some(selection) = &mut self.round.selection {
             selection.slots.add_proposal(rank, block_id, proposal);
         }

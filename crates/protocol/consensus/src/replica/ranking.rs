@@ -70,8 +70,11 @@ impl Replica {
                 _ => continue,
             };
             let age = self.env.clock.get_time_since(header.timestamp_ms);
+            let seal_time = schedule.get_proposal_time(0);
+            let is_backdated = age > schedule.max_proposal_age
+                || self.round.conceals_jump(&self.env, header.timestamp_ms, seal_time);
             candidates.push(Candidate {
-                is_backdated: is_fresh && age > schedule.max_proposal_age,
+                is_backdated: is_fresh && is_backdated,
                 is_incomplete: is_fresh && !inclusion_list.is_covered_by(&header.lanes),
                 rank,
                 block_id,

@@ -27,6 +27,8 @@ pub(super) struct PendingBlock {
     pub header: Arc<Header>,
     /// The peer that delivered the header.
     pub sender: Option<ValidatorId>,
+    /// The monotonic time at which the header was known and its timestamp reached.
+    arrival_time: Duration,
     /// The `is_chosen` of the last request for its segments.
     pub was_requested_as_chosen: Option<bool>,
     /// The block, once its whole body is verified.
@@ -34,8 +36,10 @@ pub(super) struct PendingBlock {
 }
 
 impl PendingBlock {
-    pub fn new(header: Arc<Header>, sender: Option<ValidatorId>) -> Self {
-        Self { header, sender, was_requested_as_chosen: None, block: None }
+    pub fn new(env: &Environment, header: Arc<Header>, sender: Option<ValidatorId>) -> Self {
+        let wait = env.clock.get_time_until(header.timestamp_ms).min(env.timing.clock_tolerance);
+        let arrival_time = env.clock.get_time() + wait;
+        Self { header, sender, arrival_time, was_requested_as_chosen: None, block: None }
     }
 }
 
@@ -61,6 +65,8 @@ pub(super) struct Round {
     pub neighbours_at_height: BTreeSet<ValidatorId>,
     pub parent_roles: GroupRoles,
     pub parent_header: Option<Arc<Header>>,
+    /// The [`PendingBlock::arrival_time`] of the parent, if it was seen before it was final.
+    parent_arrival_time: Option<Duration>,
     pub state_signature: Option<BlsSignature>,
     pub selection: Option<Selection>,
     /// The next height's beacon, which can be known while the host still executes this block.
@@ -99,7 +105,7 @@ impl Round {
         let mut proposer_batches = ProposerBatches::new(height, parent_block);
         let mut blocks = BTreeMap::new();
         for (&block_id, block) in safety.get_height(height).iter_blocks() {
-            let pending = PendingBlock::new(block.header.clone(), None);
+            let pending = PendingBlock::new(env, block.header.clone(), None);
             blocks.insert(block_id, PendingBlock { block: Some(block.clone()), ..pending });
             proposer_batches.restore_block(block);
             env.send_lane_request(LaneRequest::RestoreBatches(block.lane_batches.clone()));
@@ -116,6 +122,9 @@ impl Round {
             neighbours_at_height: BTreeSet::new(),
             parent_roles: GroupRoles::select_parent_group(&env.chain_id, &context),
             parent_header: parent_block.map(|block| block.header.clone()),
+            parent_arrival_time: previous
+                .and_then(|round| round.blocks.get(&context.get_parent_id()))
+                .map(|pending| pending.arrival_time),
             context,
             state_signature: None,
             selection: None,
@@ -161,6 +170,31 @@ impl Round {
     /// Returns the lowest valid timestamp of this height that is not behind the wall clock.
     pub fn select_timestamp_ms(&self, env: &Environment) -> u64 {
         self.context.parent.time.select_next_timestamp_ms(&env.parameters, env.clock.get_unix_ms())
+    }
+
+    /// Returns whether the ledger holds the rise to `timestamp_ms` as a jump.
+    fn is_jump(&self, env: &Environment, timestamp_ms: u64) -> bool {
+        self.context.parent.time.is_jump(&env.parameters, timestamp_ms)
+    }
+
+    /// Returns whether `timestamp_ms` is no jump, although that of a proposal made at the monotonic
+    /// `seal_time` or later is one. The ledger would confirm a clock step at once.
+    pub fn conceals_jump(&self, env: &Environment, timestamp_ms: u64, seal_time: Duration) -> bool {
+        let wait_ms = seal_time.saturating_sub(env.clock.get_time()).as_millis() as u64;
+        self.is_jump(env, env.clock.get_unix_ms().saturating_add(wait_ms))
+            && !self.is_jump(env, timestamp_ms)
+    }
+
+    /// Returns the monotonic time from which a block may be proposed.
+    fn compute_round_end(&self, env: &Environment) -> Duration {
+        // A wall clock that is far behind must not postpone the view timer.
+        let max_wait = env.timing.round_interval + env.timing.clock_tolerance;
+        let wait = env.clock.get_time_until(self.select_timestamp_ms(env)).min(max_wait);
+        // A forward clock step would shorten the round, and the jump would be smaller than the step.
+        let max_timestamp_ms = env.clock.get_unix_ms().saturating_add(max_wait.as_millis() as u64);
+        let parent_time = self.parent_arrival_time.filter(|_| self.is_jump(env, max_timestamp_ms));
+        let min_end = parent_time.map_or(Duration::ZERO, |time| time + env.timing.round_interval);
+        min_end.max(env.clock.get_time() + wait)
     }
 
     /// Assigns the roles of the height from its verified `beacon`, and starts the view timer.
@@ -212,9 +246,7 @@ impl Round {
     ) -> Slots {
         let view = finality.get_view();
         let now = env.clock.get_time();
-        // A wall clock that is far behind must not postpone the view timer.
-        let max_wait = env.timing.round_interval + env.timing.clock_tolerance;
-        let round_end = now + env.clock.get_time_until(self.select_timestamp_ms(env)).min(max_wait);
+        let round_end = self.compute_round_end(env);
         // After a local timeout or a split, others are likely to have voted skip instead of commit.
         let awaits_commit = !previous.is_some_and(|slots| slots.is_split)
             && view.get_previous().is_some_and(|ended| {

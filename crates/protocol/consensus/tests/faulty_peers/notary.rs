@@ -190,6 +190,18 @@ fn backdated_proposal_after_a_pause_is_ordered_after_a_worse_rank() {
     assert_eq!(list_shares(&mut host, 1500), [(current_id, 500)]);
 }
 
+/// The clocks step 32 s ahead. A jump starts above 35,000, and correct proposers reach 37,000.
+#[test]
+fn proposal_that_conceals_a_clock_step_is_ordered_after_a_worse_rank() {
+    let mut host = Host::new(MEMBER_ID);
+    host.wall_clock_offset = Duration::from_secs(32);
+    host.poll_after(Duration::from_secs(3));
+    host.deliver_proposal(0, |header| header.timestamp_ms = 35_000);
+    assert_eq!(list_shares(&mut host, 2000), []);
+    let current_id = host.deliver_proposal(3, |_| {});
+    assert_eq!(list_shares(&mut host, 1000), [(current_id, 500)]);
+}
+
 /// After a pause, a faulty proposer can be the only one that may propose yet.
 #[test]
 fn proposal_that_is_older_than_a_view_gets_no_share_without_a_competitor() {

@@ -210,6 +210,14 @@ impl Host {
         height
     }
 
+    /// Like [`Self::start_next_height`], with a parent that has `block_id` and `timestamp_ms`.
+    pub fn start_child_height(&mut self, block_id: BlockId, timestamp_ms: u64) {
+        let parent = &mut self.context.parent;
+        (parent.statement.block_id, parent.statement.timestamp_ms) = (block_id, timestamp_ms);
+        parent.time = ChainTime::new(timestamp_ms);
+        self.start_next_height();
+    }
+
     pub fn deliver_input(&mut self, input: Input) {
         self.replica.handle_input(self.now, input);
     }

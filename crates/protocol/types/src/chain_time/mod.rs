@@ -151,6 +151,12 @@ impl ChainTime {
         if is_fall { timestamp_ms } else { timestamp_ms.max(round_end_ms) }
     }
 
+    /// Returns whether `timestamp_ms` exceeds the end of the next round by more than the threshold.
+    pub fn is_jump(&self, parameters: &Parameters, timestamp_ms: u64) -> bool {
+        let round_end_ms = self.timestamp_ms.saturating_add(parameters.round_interval_ms);
+        timestamp_ms.saturating_sub(round_end_ms) > parameters.get_jump_threshold_ms()
+    }
+
     /// Returns whether the next block may have `timestamp_ms`.
     pub fn permits_next_timestamp(&self, parameters: &Parameters, timestamp_ms: u64) -> bool {
         self.select_next_timestamp_ms(parameters, timestamp_ms) == timestamp_ms
