@@ -131,15 +131,14 @@ fn proposer_waits_briefly_for_deferred_batches() {
 /// The parent has the timestamp 5,000 and is final 500 ms later. A jump starts above 40,000.
 #[test]
 fn clock_step_during_the_votes_of_the_parent_does_not_shorten_the_round() {
-    let randomness = compute_randomness(&CHAIN_ID, Some(&compute_beacon(Height(2))));
-    let proposer = rank_proposers(&randomness, View(0), &list_validators(), &Default::default())[0];
     for step_ms in [0, 30_001, 32_000, 60_000] {
-        let mut host = Host::new(proposer);
+        let mut host = Host::new(find_plain_voter());
         host.poll_after(ROUND_INTERVAL);
         let parent_id = host.deliver_proposal(0, |_| {});
         host.wall_clock_offset = Duration::from_millis(step_ms);
         host.poll_after(Duration::from_millis(500));
         host.start_child_height(parent_id, 5000);
-        assert_eq!(run_until_proposal(&mut host).timestamp_ms, 10_000 + step_ms);
+        let seal_time = host.replica.get_view_schedule().unwrap().get_proposal_time(0);
+        assert_eq!(seal_time, 2 * ROUND_INTERVAL, "step_ms is {step_ms}");
     }
 }
