@@ -23,21 +23,23 @@ impl Ledger {
         if terms.close_time_ms <= context.timestamp_ms {
             return Err(Failure::CloseTimePassed);
         }
+        let costs = sum_escrowed_amounts(terms, rules, 0);
+        self.check_escrow(creator, terms, rules)?;
+        // In earlier versions, the deposit depends on the writes, and its failure has precedence.
+        if context.version.charges_for_tickets() {
+            self.check_costs(creator, &costs)?;
+        }
         for prize in &terms.prizes {
-            match *prize {
-                Prize::Item(item) => self.transfer_item(item, creator, Owner::Draw(id))?,
-                Prize::Asset { asset, .. } => _ = self.load_asset(asset)?,
-                Prize::Coins(_) => {}
-            }
+            let Prize::Item(item) = *prize else { continue };
+            self.transfer_item(item, creator, Owner::Draw(id))?;
         }
         for rule in rules {
             let DrawRule::Asset(asset) = *rule else { continue };
-            self.load_asset(asset)?;
             self.open_holding(creator, asset);
         }
         let (deposit, escrow) =
             (self.compute_deposit(terms, rules, context)?, Counterparty::Draw(id));
-        for (asset, cost) in sum_escrowed_amounts(terms, rules, 0) {
+        for (asset, cost) in costs {
             self.debit_cost(creator, asset, cost, BalanceCause::DrawEscrow, escrow)?;
         }
         self.debit_cost(creator, AssetId::COIN, deposit, BalanceCause::DrawDeposit, escrow)?;
@@ -47,6 +49,45 @@ impl Ledger {
             deposit: Amount(deposit as u64),
             ..Draw::new(creator, terms.clone(), rules.to_vec())
         })
+    }
+
+    /// Fails unless each asset of a new draw exists, and `creator` can give it each item. It precedes
+    /// the writes, because to move and restore 255 items takes far longer than a failure's fee pays for.
+    fn check_escrow(
+        &self,
+        creator: AccountId,
+        terms: &DrawTerms,
+        rules: &[DrawRule],
+    ) -> Result<(), Failure> {
+        let mut items = foldhash::HashSet::default();
+        for prize in &terms.prizes {
+            match *prize {
+                Prize::Item(item) => match self.items.get_row(item.0).map(|row| row.owner) {
+                    None | Some(Owner::Burned) => return Err(Failure::UnknownItem),
+                    Some(owner) if owner == Owner::Account(creator) && items.insert(item) => {}
+                    Some(_) => return Err(Failure::NotItemOwner),
+                },
+                Prize::Asset { asset, .. } => _ = self.load_asset(asset)?,
+                Prize::Coins(_) => {}
+            }
+        }
+        for rule in rules {
+            let DrawRule::Asset(asset) = *rule else { continue };
+            self.load_asset(asset)?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless `account` holds the amount of each asset in `costs`.
+    fn check_costs(
+        &self,
+        account: AccountId,
+        costs: &BTreeMap<AssetId, u128>,
+    ) -> Result<(), Failure> {
+        let is_covered = |(&asset, &cost): (&AssetId, &u128)| {
+            cost <= self.get_asset_balance(HoldingKey { account, asset }).0.into()
+        };
+        costs.iter().all(is_covered).then_some(()).ok_or(Failure::InsufficientBalance)
     }
 
     pub(crate) fn buy_tickets(
@@ -193,5 +234,49 @@ fn check_sale_period(draw: &Draw, context: &BlockContext) -> Result<(), Failure>
         // A fall of the timestamp would reopen the sales.
         _ if is_active(context.closing_time_ms) => Err(Failure::SalesSuspended),
         _ => Err(Failure::DrawNotOpen),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::{Ed25519PublicKey, Hash};
+
+    use super::*;
+    use crate::LedgerBuilder;
+
+    #[test]
+    fn failing_draw_moves_no_item() {
+        let (creator, parameters, mut builder) =
+            (AccountId(0), Parameters::default(), LedgerBuilder::new());
+        builder.add_account(Account::new(Ed25519PublicKey([9; 32]), Amount(100)));
+        builder.add_item(Item::new(creator, String::new()));
+        let mut ledger = builder.build(&parameters).unwrap();
+        let context = BlockContext {
+            chain_id: ChainId([0; 32]),
+            version: ProtocolVersion::LATEST,
+            height: Height(1),
+            timestamp_ms: 0,
+            closing_time_ms: 0,
+            parent_closing_time_ms: 0,
+            randomness: Hash::ZERO,
+            fee_recipient: creator,
+            parameters: &parameters,
+        };
+        for (last_prize, expected) in [
+            (Prize::Item(ItemId(0)), Failure::NotItemOwner),
+            (Prize::Item(ItemId(1)), Failure::UnknownItem),
+            (Prize::Asset { asset: AssetId(1), amount: Amount(1) }, Failure::UnknownAsset),
+            (Prize::Coins(Amount(101)), Failure::InsufficientBalance),
+        ] {
+            let terms = DrawTerms {
+                name: String::new(),
+                ticket_price: Amount(0),
+                ticket_cap: 9,
+                close_time_ms: 9,
+                prizes: vec![Prize::Item(ItemId(0)), last_prize],
+            };
+            assert_eq!(ledger.create_draw(creator, &terms, &[], &context), Err(expected));
+            assert_eq!(ledger.items.get_row(0_u64).unwrap().owner, Owner::Account(creator));
+        }
     }
 }
