@@ -32,6 +32,8 @@ pub(crate) fn combine_hashes(hashes: &[Hash]) -> Hash {
     hash_children(&combine_hashes(left), &combine_hashes(right))
 }
 
+static EMPTY_LEAF_HASHES: LazyLock<ChildHashes> = LazyLock::new(|| ChildHashes::create_empty(0));
+
 #[derive(Clone, Copy)]
 pub(super) struct ChildHashes {
     pub(super) children: [Hash; FANOUT],
@@ -42,6 +44,17 @@ impl ChildHashes {
     pub(super) fn create_empty(child_level: usize) -> Self {
         let children = [get_empty_hash(child_level); FANOUT];
         Self { children, groups: [combine_hashes(&children[..GROUP_LENGTH]); _] }
+    }
+
+    /// Returns whether this node of level 1 at `span` is full, and at least half of its leaves are empty.
+    pub(super) fn is_sparse(&self, span: Span) -> bool {
+        let empty_hash = get_empty_hash(0);
+        let mut leaf_hashes = self.children.iter().filter(|&&hash| hash != empty_hash);
+        leaf_hashes.nth(FANOUT / 2).is_none() && span.count_children() == FANOUT
+    }
+
+    fn iter_hashes_mut(&mut self) -> impl Iterator<Item = &mut Hash> {
+        self.children.iter_mut().chain(&mut self.groups)
     }
 
     fn get_group(&self, span: Span, group_index: usize) -> &[Hash] {
@@ -63,6 +76,33 @@ impl ChildHashes {
             siblings.extend(hashes.chunks(2).nth((index / 2) ^ 1).map(combine_hashes));
             siblings.extend(hashes.get(index ^ 1));
         }
+    }
+}
+
+/// The [`ChildHashes`] of a node of level 1, without those of empty leaves and groups.
+pub(super) struct SparseHashes {
+    /// Bit `i` is set if `hashes` has entry `i` of [`ChildHashes::iter_hashes_mut`].
+    mask: u32,
+    hashes: Box<[Hash]>,
+}
+
+impl SparseHashes {
+    pub(super) fn new(mut full_hashes: ChildHashes) -> Self {
+        let (mut empty_hashes, mut mask, mut hashes) = (*EMPTY_LEAF_HASHES, 0, Vec::new());
+        let pairs = full_hashes.iter_hashes_mut().zip(empty_hashes.iter_hashes_mut());
+        for (index, (hash, _)) in pairs.enumerate().filter(|(_, (hash, empty))| hash != empty) {
+            mask |= 1 << index;
+            hashes.push(*hash);
+        }
+        Self { mask, hashes: hashes[..].into() }
+    }
+
+    pub(super) fn expand_hashes(&self) -> ChildHashes {
+        let mut full_hashes = *EMPTY_LEAF_HASHES;
+        let targets = full_hashes.iter_hashes_mut().enumerate();
+        let targets = targets.filter(|(index, _)| self.mask & (1 << index) != 0);
+        targets.zip(&self.hashes).for_each(|((_, target), hash)| *target = *hash);
+        full_hashes
     }
 }
 

@@ -16,6 +16,9 @@ pub(crate) trait LeafArray: Clone + Default {
 
     fn set_leaf(&mut self, index: usize, value: Self::Value);
 
+    /// Frees the capacity that only later writes would use.
+    fn shrink_capacity(&mut self) {}
+
     /// Prefetches what [`Self::get_leaf`] reads to locate a leaf.
     fn prefetch_offsets(&self) {}
 
@@ -101,6 +104,11 @@ impl LeafArray for ByteStrings {
 
     fn set_leaf(&mut self, index: usize, value: Vec<u8>) {
         self.replace_range(index, 0..self.get_leaf(index).len(), &value);
+    }
+
+    fn shrink_capacity(&mut self) {
+        // `shrink_to_fit` may keep the allocation, or leave a gap that no other node fits.
+        self.bytes = self.bytes.clone();
     }
 
     fn prefetch_offsets(&self) {

@@ -2,7 +2,8 @@
 //!
 //! Its root and paths are those of [`MerkleTree`](dervanta_crypto::merkle::MerkleTree). A node
 //! spans four levels of that binary tree, so it has 16 children. Clones share every node, and an
-//! update copies only the paths that it changes. A subtree of empty leaves takes no memory.
+//! update copies only the paths that it changes. A subtree of empty leaves takes no memory, and a
+//! node with many empty leaves omits their hashes.
 
 mod hashes;
 mod leaf_array;
@@ -66,6 +67,7 @@ impl<A: LeafArray> Tree<A> {
             match node {
                 Node::Empty => return None,
                 Node::Leaves(children) => return Some(children.values.get_leaf(child)),
+                Node::SparseLeaves(children) => return Some(children.values.get_leaf(child)),
                 Node::Branches(children) => node = &children.values.0[child],
             }
             span.level -= 1;
@@ -115,9 +117,9 @@ impl<A: LeafArray> Tree<A> {
     /// Returns the hashes of the children of the node at `span`.
     pub fn get_child_hashes(&self, span: Span) -> [Hash; FANOUT] {
         let mut child_hashes = [get_empty_hash(span.level - 1); FANOUT];
-        _ = self.find_leaf(span.start, |ancestor, hashes| {
+        _ = self.find_leaf(span.start, |ancestor, load_hashes| {
             if ancestor.level == span.level {
-                child_hashes = hashes.children;
+                child_hashes = load_hashes().children;
             }
         });
         child_hashes
@@ -129,11 +131,12 @@ impl<A: LeafArray> Tree<A> {
             return None;
         }
         let mut siblings = Vec::new();
-        let mut add_siblings =
-            |span, hashes: &ChildHashes| hashes.append_siblings(span, leaf_index, &mut siblings);
+        let mut add_siblings = |span, load_hashes: &dyn Fn() -> ChildHashes| {
+            load_hashes().append_siblings(span, leaf_index, &mut siblings)
+        };
         if let Err(mut span) = self.find_leaf(leaf_index, &mut add_siblings) {
             while span.level > 0 {
-                add_siblings(span, &ChildHashes::create_empty(span.level - 1));
+                add_siblings(span, &|| ChildHashes::create_empty(span.level - 1));
                 span = span.get_child(span.find_child(leaf_index));
             }
         }
@@ -181,13 +184,13 @@ impl<A: LeafArray> Tree<A> {
         self.root = MerkleRoot { leaf_count: span.end, hash };
     }
 
-    /// Visits the nodes above the leaf at `index`, from the root. Returns the leaf, or the span of
-    /// the empty node that contains it.
+    /// Visits the nodes above the leaf at `index`, from the root, each with a function that returns
+    /// its hashes. Returns the leaf, or the span of the empty node that contains it.
     #[inline]
     fn find_leaf(
         &self,
         index: u64,
-        mut visit_node: impl FnMut(Span, &ChildHashes),
+        mut visit_node: impl FnMut(Span, &dyn Fn() -> ChildHashes),
     ) -> Result<&A::Leaf, Span> {
         let (mut node, mut span) = (&self.node, Span::for_root(self.root.leaf_count));
         loop {
@@ -195,11 +198,15 @@ impl<A: LeafArray> Tree<A> {
             match node {
                 Node::Empty => return Err(span),
                 Node::Leaves(children) => {
-                    visit_node(span, &children.hashes);
+                    visit_node(span, &|| children.hashes);
+                    return Ok(children.values.get_leaf(child));
+                }
+                Node::SparseLeaves(children) => {
+                    visit_node(span, &|| children.hashes.expand_hashes());
                     return Ok(children.values.get_leaf(child));
                 }
                 Node::Branches(children) => {
-                    visit_node(span, &children.hashes);
+                    visit_node(span, &|| children.hashes);
                     (node, span) = (&children.values.0[child], span.get_child(child));
                 }
             }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 
-use super::hashes::{ChildHashes, get_empty_hash};
+use super::hashes::{ChildHashes, SparseHashes, get_empty_hash};
 use super::leaf_array::LeafArray;
 use super::span::{Changes, FANOUT, split_changes};
 use crate::prefetch::prefetch_reference_count;
@@ -32,6 +32,12 @@ impl<T: Default> Children<T> {
     }
 }
 
+/// The compact form of a node of level 1, most of whose size would be hashes of empty leaves.
+pub(super) struct SparseChildren<A> {
+    pub(super) values: A,
+    pub(super) hashes: SparseHashes,
+}
+
 #[derive(Clone, Default)]
 pub(super) enum Node<A> {
     /// A full node whose leaves are all empty, or a node beyond the last leaf.
@@ -39,26 +45,41 @@ pub(super) enum Node<A> {
     Empty,
     /// A node of level 1.
     Leaves(Arc<Children<A>>),
+    /// A node of level 1 that [is sparse](ChildHashes::is_sparse).
+    SparseLeaves(Arc<SparseChildren<A>>),
     Branches(Arc<Children<Subtrees<A>>>),
 }
 
 impl<A: LeafArray> Node<A> {
-    pub(super) fn expand_if_empty(&mut self, level: usize) {
+    /// Gives the node the form that an update can edit.
+    pub(super) fn expand_node(&mut self, level: usize) {
         match (&self, level) {
             (Self::Empty, 1) => *self = Self::Leaves(Children::create_empty(0)),
             (Self::Empty, _) => *self = Self::Branches(Children::create_empty(level - 1)),
+            (Self::SparseLeaves(sparse), _) => {
+                let (values, hashes) = (sparse.values.clone(), sparse.hashes.expand_hashes());
+                *self = Self::Leaves(Arc::new(Children { values, hashes }));
+            }
             _ => {}
         }
     }
 
-    /// Frees the empty subtrees on the paths of `changes`. This node has `hash`.
-    pub(super) fn remove_empty_nodes(&mut self, changes: Changes, hash: Hash) {
+    /// Frees the empty subtrees on the paths of `changes`, and compacts the sparse nodes. This node
+    /// has `hash`.
+    pub(super) fn compact_nodes(&mut self, changes: Changes, hash: Hash) {
         if hash == get_empty_hash(changes.0.level) {
             *self = Self::Empty;
+        } else if let Self::Leaves(children) = self
+            && children.hashes.is_sparse(changes.0)
+        {
+            let Children { values, hashes } = Arc::make_mut(children);
+            let (mut values, hashes) = (std::mem::take(values), SparseHashes::new(*hashes));
+            values.shrink_capacity();
+            *self = Self::SparseLeaves(Arc::new(SparseChildren { values, hashes }));
         } else if let Self::Branches(children) = self {
             let Children { values, hashes } = Arc::make_mut(children);
             for (child, changes) in split_changes(changes) {
-                values.0[child].remove_empty_nodes(changes, hashes.children[child]);
+                values.0[child].compact_nodes(changes, hashes.children[child]);
             }
         }
     }
@@ -76,6 +97,7 @@ impl<A> Node<A> {
         match self {
             Self::Empty => {}
             Self::Leaves(children) => prefetch_reference_count(children),
+            Self::SparseLeaves(children) => prefetch_reference_count(children),
             Self::Branches(children) => prefetch_reference_count(children),
         }
     }

@@ -27,6 +27,7 @@ fn assert_matches_plain_tree(tree: &Tree<[u8; FANOUT]>, values: &[u8]) {
 fn count_unshared_nodes(node: &Node<[u8; FANOUT]>) -> usize {
     match node {
         Node::Leaves(children) if Arc::strong_count(children) == 1 => 1,
+        Node::SparseLeaves(children) if Arc::strong_count(children) == 1 => 1,
         Node::Branches(children) if Arc::strong_count(children) == 1 => {
             1 + children.values.0.iter().map(count_unshared_nodes).sum::<usize>()
         }
@@ -102,5 +103,21 @@ fn reuse_of_nodes_changes_no_retained_version() {
         }
     }
     versions.push((tree, values));
+    versions.iter().for_each(|(tree, values)| assert_matches_plain_tree(tree, values));
+}
+
+#[test]
+fn versions_match_a_plain_tree_while_nodes_become_sparse_and_dense() {
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    let (mut tree, mut values, mut versions) = (Tree::default(), vec![1; 600], Vec::new());
+    set_values(&mut tree, (0..).zip(values.clone()));
+    for live_percent in [50, 30, 5, 5, 5, 0, 10, 60, 100, 100, 10, 10] {
+        let indices = Vec::from_iter((0..values.len()).filter(|_| rng.random_ratio(1, 2)));
+        for &index in &indices {
+            values[index] = rng.random::<u8>() * u8::from(rng.random_ratio(live_percent, 100));
+        }
+        set_values(&mut tree, indices.into_iter().map(|index| (index as u64, values[index])));
+        versions.push((tree.clone(), values.clone()));
+    }
     versions.iter().for_each(|(tree, values)| assert_matches_plain_tree(tree, values));
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 
-use super::hashes::{ChildHashes, get_empty_hash, hash_level};
+use super::hashes::{ChildHashes, hash_level};
 use super::leaf_array::LeafArray;
 use super::node::{Children, Node, Subtrees};
 use super::node_pool::{NodePool, PositionPool, TreePool};
@@ -80,19 +80,20 @@ impl<A: LeafArray> Node<A> {
         let mut node_hashes = Vec::with_capacity(remaining_nodes.len());
         let mut cursor =
             LeafCursor { remaining_nodes, edited_nodes: Vec::new(), pool: &mut pool.leaves };
-        let mut has_empty_leaf = false;
+        let mut has_sparse_node = false;
         while let Some(batch @ [_, ..]) = indices.split_off(..cursor.count_batch_leaves()) {
             let leaf_hashes = edit_batch(batch, &mut cursor);
-            has_empty_leaf |= leaf_hashes.contains(&get_empty_hash(0));
-            let nodes = cursor.edited_nodes.drain(..);
-            let nodes = nodes.map(|(children, changes)| (&mut children.hashes, changes));
+            let nodes = cursor.edited_nodes.iter_mut();
+            let nodes = nodes.map(|(children, changes)| (&mut children.hashes, *changes));
             node_hashes.extend(hash_level(leaf_hashes, nodes.collect()));
+            has_sparse_node |= (cursor.edited_nodes.drain(..))
+                .any(|(children, (span, _))| children.hashes.is_sparse(span));
         }
         drop(cursor);
         pool.leaves.finish_update();
         let hash = upper_levels.into_iter().rfold(node_hashes, hash_level)[0];
-        if has_empty_leaf {
-            self.remove_empty_nodes(changes, hash);
+        if has_sparse_node {
+            self.compact_nodes(changes, hash);
         }
         hash
     }
@@ -115,9 +116,11 @@ impl<A: LeafArray> Node<A> {
                 {
                     prefetch_shared_value(later_node);
                 }
-                node.expand_if_empty(span.level);
+                node.expand_node(span.level);
                 match node {
-                    Self::Empty => unreachable!("the node has been expanded"),
+                    Self::Empty | Self::SparseLeaves(_) => {
+                        unreachable!("the node has been expanded")
+                    }
                     Self::Leaves(children) => leaf_nodes.push((children, changes)),
                     Self::Branches(children) => {
                         let Children { values, hashes } = match span.level {
