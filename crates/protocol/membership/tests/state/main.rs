@@ -6,6 +6,7 @@ mod epochs;
 mod fixture;
 mod key_log;
 mod key_setup;
+mod known_issues;
 mod participant;
 mod participation;
 mod quotas;

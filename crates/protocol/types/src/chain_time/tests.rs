@@ -226,3 +226,29 @@ fn backlog_of_slow_producers_delays_a_close_unless_it_drains_within_the_block() 
     let flags: [&[bool]; 4] = [&[true], &[false, true], &[true, false], &[false]];
     assert_eq!(flags.map(compute_closing_time_ms), [0, 0, ROUND_MS, ROUND_MS]);
 }
+
+/// The clocks step 40 s ahead before the first block, and are corrected 20 s later.
+#[test]
+#[should_panic(expected = "known issue: the next block waits for the timestamp of a held jump")]
+fn known_issue_late_correction_of_a_held_step_delays_the_next_block() {
+    let mut chain = TestChain::new();
+    assert_eq!(chain.append_block(45_000)[..2], [45_000, 5000]);
+    let [timestamp_ms, ..] = chain.append_block(25_000);
+    assert_eq!(
+        timestamp_ms, 25_000,
+        "known issue: the next block waits for the timestamp of a held jump"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the keys expire in the second pause")]
+fn known_issue_two_pauses_of_four_days_expire_the_keys() {
+    const PAUSE_MS: u64 = 4 * 24 * HOUR_MS;
+    let mut chain = TestChain { parameters: Parameters::default(), ..TestChain::new() };
+    let max_key_age_ms = chain.parameters.get_max_key_age_ms();
+    assert!(PAUSE_MS < max_key_age_ms);
+    let times_ms = (0..15).map(|index| chain.append_block(PAUSE_MS + index * ROUND_MS));
+    let [timestamp_ms, confirmed_time_ms, _] = *Vec::from_iter(times_ms).last().unwrap();
+    let age_ms = timestamp_ms + PAUSE_MS - confirmed_time_ms;
+    assert!(age_ms <= max_key_age_ms, "known issue: the keys expire in the second pause");
+}
