@@ -97,8 +97,8 @@ fn list_detours(env: &Environment, relays: &[ValidatorId]) -> Vec<ValidatorId> {
 pub(super) struct Origin {
     pub peer: ValidatorId,
     pub route: Route,
-    /// Whether the peer may know a key that the local state lacks.
-    pub is_ahead: bool,
+    /// The peer's height, if it may know a key that the local state lacks.
+    pub later_height: Option<Height>,
 }
 
 /// Unchecked entries, whose peers take turns.

@@ -14,11 +14,12 @@ mod producer;
 mod producer_fences;
 mod retry_budget;
 mod router;
+mod suspects;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_overlay::{BanCause, RequestBudget, is_guest};
+use dervanta_overlay::{RequestBudget, is_guest};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Batch, Entry, Height, LaneBatch, TermId, TransactionId, ValidatorId};
 
@@ -28,6 +29,7 @@ use self::forwarding::{Intake, MAX_RELAY_COUNT, Origin, Outbox, Route};
 use self::producer::Producer;
 use self::producer_fences::{ProducerFences, lacks_lanes};
 use self::router::Router;
+use self::suspects::Suspects;
 use crate::environment::Environment;
 use crate::standby::LaneFailure;
 use crate::{Action, EntryVerdict, LaneEvent};
@@ -44,6 +46,7 @@ pub(crate) struct Mempool {
     producer_fences: ProducerFences,
     coverage: Coverage,
     budget: RequestBudget,
+    suspects: Suspects,
     /// The height in progress at the replica, and the best ranks of its view.
     proposers: (Height, Vec<ValidatorId>),
     next_proposer_batch_time: Duration,
@@ -62,6 +65,7 @@ impl Mempool {
             producer_fences: ProducerFences::default(),
             coverage: Coverage::default(),
             budget: RequestBudget::new(env.limits.delay),
+            suspects: Suspects::default(),
             proposers: Default::default(),
             next_proposer_batch_time: Duration::ZERO,
             execution_height: Height(0),
@@ -161,6 +165,7 @@ impl Mempool {
         self.candidates.follow_tip(env, included_ids);
         self.producer_fences.follow_tip(env, included_ids);
         self.coverage.follow_tip(env);
+        self.suspects.ban_forgers(env);
         env.update_capacity(self.coverage.does_tip_omit_old_batches(env));
         self.router.backlog.remove_covered_entries(env, &self.coverage);
     }
@@ -177,14 +182,17 @@ impl Mempool {
     ) {
         let is_local = target == env.tip.local_id;
         let cost = env.limits.compute_lane_time(get_encoded_size(&entries)) / 2;
-        if (!is_local && relay_count == 0) || !self.budget.charge_peer(peer, cost, env.get_time()) {
+        if (!is_local && relay_count == 0)
+            || !self.suspects.accepts_entries(env, peer, check_height)
+            || !self.budget.charge_peer(peer, cost, env.get_time())
+        {
             return;
         }
         let relay_count = relay_count.min(MAX_RELAY_COUNT).saturating_sub(1);
         let origin = Origin {
             peer,
             route: Route { target, relay_count, path_count: 1 },
-            is_ahead: check_height > env.tip.height,
+            later_height: Some(check_height).filter(|&height| height > env.tip.height),
         };
         // A larger entry would stay at the head of its queue, and would never cost its signer a bond.
         let max_bytes = env.limits.max_payload_bytes.saturating_sub(LIST_PREFIX_BYTES);
@@ -199,25 +207,26 @@ impl Mempool {
     }
 
     pub fn finish_check(&mut self, env: &mut Environment, verdicts: Vec<EntryVerdict>) {
-        let (mut forgers, check_height) = (Vec::new(), self.intake.check_height);
-        for ((Origin { peer, route, is_ahead }, (id, entry)), verdict) in
+        let check_height = self.intake.check_height;
+        for ((Origin { peer, route, later_height }, (id, entry)), verdict) in
             self.intake.finish_check().zip(verdicts)
         {
             match verdict {
                 EntryVerdict::Valid(_) if env.tip.keys.has_stale_signer(&entry, check_height) => {}
                 EntryVerdict::Valid(admission) if route.target == env.tip.local_id => {
                     self.candidates.has_new_entries |=
-                        self.producer_fences.add_entry(env, id, &entry, is_ahead);
+                        self.producer_fences.add_entry(env, id, &entry, later_height.is_some());
                     self.candidates.add_entry(env, id, entry, admission);
                 }
                 EntryVerdict::Valid(_) => self.outbox.add_entry(route, entry),
-                EntryVerdict::Forged if !is_ahead && !forgers.contains(&peer) => {
-                    forgers.push(peer);
-                    env.ban_peer(peer, BanCause::ForgedTransaction(id));
+                EntryVerdict::Forged => {
+                    let sender = (peer, later_height.unwrap_or(Height(0)));
+                    self.suspects.record_forgery(env, sender, (id, entry));
                 }
-                EntryVerdict::Forged | EntryVerdict::Unusable => {}
+                EntryVerdict::Unusable => {}
             }
         }
+        self.suspects.ban_forgers(env);
     }
 
     pub fn finish_verification(&mut self, is_valid: bool) {
@@ -246,7 +255,7 @@ impl Mempool {
             if route.target == local_id {
                 self.intake.add_entry(
                     env,
-                    Origin { peer: local_id, route, is_ahead: false },
+                    Origin { peer: local_id, route, later_height: None },
                     id,
                     entry,
                 );

@@ -6,7 +6,7 @@ use dervanta_test_keys::IdentityKeys;
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND};
-use crate::node::{create_entry, create_forged_entry};
+use crate::node::{create_entry, create_forged_entry, forge_entry};
 
 const CHANGING_SENDER: u32 = 999_998;
 /// Nodes execute this block at 6 s.
@@ -67,10 +67,45 @@ fn forward_entries(
 #[test]
 fn bans_no_peer_that_may_know_a_newer_key() {
     let mut network = Network::start(20);
-    let producer = forward_entries(&mut network, CHANGE_HEIGHT, vec![create_forged_entry()]);
-    network.run_for(ROUND_INTERVAL);
+    let entries = vec![forge_entry(create_entry(CHANGING_SENDER, 0, 80))];
+    let producer = forward_entries(&mut network, CHANGE_HEIGHT, entries);
+    network.run_for(2 * ROUND_INTERVAL);
     assert!(network.nodes[&producer].banned_peers.is_empty());
     assert_eq!(network.final_entry_count, 0);
+}
+
+#[test]
+fn bans_a_peer_once_its_height_shows_no_key_change_of_the_signer() {
+    let mut network = Network::start(20);
+    let producer = forward_entries(&mut network, CHANGE_HEIGHT, vec![create_forged_entry()]);
+    network.run_for(2 * ROUND_INTERVAL);
+    assert_eq!(network.nodes[&producer].banned_peers.len(), 1);
+    assert_eq!(network.final_entry_count, 0);
+}
+
+#[test]
+fn bans_a_peer_for_a_forged_validator_transaction_at_any_height() {
+    let mut network = Network::start(20);
+    let operation = ValidatorOperation::Heartbeat { nonce: [0; 16] };
+    let body =
+        ValidatorTransactionBody { validator: ValidatorId(1), signed_height: Height(1), operation };
+    let transaction = ValidatorTransaction { body, signature: Ed25519Signature([0; 64]) };
+    let entries = vec![forge_entry(Entry::Validator(transaction.into()))];
+    let producer = forward_entries(&mut network, Height(u64::MAX), entries);
+    network.run_for(SECOND);
+    assert_eq!(network.nodes[&producer].banned_peers.len(), 1);
+}
+
+#[test]
+fn checks_one_forgery_of_a_peer_that_claims_a_distant_height() {
+    let mut network = Network::start(20);
+    let checked_counts = [0, 1, 2].map(|salt| {
+        let entries = vec![forge_entry(create_entry(1, salt, 80))];
+        let producer = forward_entries(&mut network, Height(u64::MAX), entries);
+        network.run_for(SECOND);
+        network.nodes[&producer].checked_entry_count
+    });
+    assert_eq!(checked_counts, [1; 3]);
 }
 
 #[test]

@@ -56,8 +56,18 @@ pub fn extend_to_group(entry: Entry, operation_count: usize, expiry: Height) -> 
 }
 
 pub fn create_forged_entry() -> Entry {
-    let Entry::Account(transaction) = create_entry(1, 0, 80) else { unreachable!() };
-    Entry::Account(Transaction::new(transaction.body, FORGED_SIGNATURE))
+    forge_entry(create_entry(1, 0, 80))
+}
+
+/// Returns `entry` with an invalid signature.
+pub fn forge_entry(entry: Entry) -> Entry {
+    match entry {
+        Entry::Account(held) => Entry::Account(Transaction::new(held.body, FORGED_SIGNATURE)),
+        Entry::Validator(mut held) => {
+            held.signature = FORGED_SIGNATURE;
+            Entry::Validator(held)
+        }
+    }
 }
 
 /// This sender has spent its balance since its entries were admitted.
@@ -74,6 +84,9 @@ pub const FIRST_COSTLY_SENDER: u32 = 4_000_000;
 pub fn check_entry(entry: &Entry) -> EntryVerdict {
     let index = match entry {
         Entry::Account(transaction) if transaction.signature == FORGED_SIGNATURE => {
+            return EntryVerdict::Forged;
+        }
+        Entry::Validator(transaction) if transaction.signature == FORGED_SIGNATURE => {
             return EntryVerdict::Forged;
         }
         Entry::Account(transaction) => transaction.body.sender.0,
