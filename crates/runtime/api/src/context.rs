@@ -104,11 +104,13 @@ impl Context {
         self.run_read_on(Pool::MemoryRead, DiskQueue::Streams, read).await
     }
 
-    /// Runs `read` on the current thread, and like [`Self::run_read`] if it would block.
+    /// Runs `read` on the current thread, and like [`Self::run_read`] if it would block. The client's
+    /// turn also covers the serialization that follows.
     pub async fn run_short_read<T: Send + 'static>(
         &self,
         read: impl Fn(&Backend, Access) -> ReadResult<T> + Clone + Send + 'static,
     ) -> HttpResult<T> {
+        Connection::get_current().yield_to_other_clients().await;
         match read(&self.backend, Access::NonBlocking) {
             Ok(value) => Ok(value),
             Err(ReadError::Api(error)) => Err(HttpError(error)),

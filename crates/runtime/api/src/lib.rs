@@ -5,6 +5,7 @@
 
 mod backend;
 mod blocking_pools;
+mod client_usage;
 mod compression;
 mod context;
 mod error;

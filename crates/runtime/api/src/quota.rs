@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 const RESOURCE_COUNT: usize = Resource::BlockBytes as usize + 1;
-const POOL_COUNT: usize = Pool::LongResponse as usize + 1;
+const POOL_COUNT: usize = Pool::ShortRead as usize + 1;
 pub(crate) const THREAD_POOL_COUNT: usize = Pool::Replay as usize + 1;
 /// Calls of one client that run or wait in a pool. Its others wait behind them, so clients take turns.
 const MAX_CLIENT_CALL_COUNT: usize = 2;
@@ -68,9 +68,13 @@ pub(crate) enum Pool {
     /// Reads from history stores.
     RemoteRead,
     Replay,
-    /// This and the next wait for the uplink, and have no threads.
+    /// This and the next three wait for the uplink, and have no threads.
     UrgentResponse,
     LongResponse,
+    ShortEvent,
+    LongEvent,
+    /// Reads that run on the async runtime.
+    ShortRead,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -145,18 +149,25 @@ impl Table {
         let index = resource as usize;
         let own_count = self.clients.get(&client).map_or(0, |entry| entry.usage[index]);
         let (&largest, entry) = self.clients.iter().max_by_key(|(_, entry)| entry.usage[index])?;
-        let address = match resource {
-            _ if entry.usage[index] > own_count + unit_count => largest,
-            // A new connection may replace an idle one of the same address.
-            Resource::Connections => client,
-            _ => return None,
-        };
-        (self.clients.get(&address)?.connections.iter())
-            .filter(|(_, entry)| address != client || entry.is_idle())
-            .max_by_key(|(_, entry)| {
+        if entry.usage[index] > own_count + unit_count {
+            let victim = entry.connections.iter().max_by_key(|(_, entry)| {
                 (entry.usage[index], entry.is_idle(), Reverse(entry.last_sequence))
+            });
+            return victim.map(|(&id, _)| (largest, id));
+        }
+        if resource != Resource::Connections {
+            return None;
+        }
+        // A new connection replaces an idle one of its own address, or of one that holds more.
+        (self.clients.iter())
+            .filter(|(address, entry)| **address == client || entry.usage[index] > own_count)
+            .flat_map(|(&address, entry)| {
+                let idle_connections =
+                    entry.connections.iter().filter(|(_, entry)| entry.is_idle());
+                idle_connections.map(move |(&id, entry)| (entry.last_sequence, address, id))
             })
-            .map(|(&id, _)| (address, id))
+            .min()
+            .map(|(_, address, id)| (address, id))
     }
 
     /// Releases everything that the connection holds, and tells its task to close it.
@@ -301,6 +312,13 @@ impl Connection {
     pub async fn wait_for_turn(&self, pool: Pool) -> OwnedSemaphorePermit {
         let turns = self.client.lock().turns.clone();
         acquire_permit(&turns[pool as usize]).await
+    }
+
+    /// Returns once the other ready tasks have run. The runtime serves its tasks in order, so this
+    /// lets only [`MAX_CLIENT_CALL_COUNT`] of a client's connections compute before another client.
+    pub async fn yield_to_other_clients(&self) {
+        let _turn = self.wait_for_turn(Pool::ShortRead).await;
+        tokio::task::yield_now().await;
     }
 
     /// Charges the connection to `address` from now on. A proxy reuses one for many clients.

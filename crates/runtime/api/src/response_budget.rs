@@ -1,45 +1,38 @@
 //! Charges a response's bytes to its client until the kernel has taken them.
 
-use axum::body::{Body, Bytes, HttpBody};
+use axum::body::{Bytes, HttpBody};
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use dervanta_types::api::ErrorCode;
-use futures::StreamExt;
 
 use crate::context::ContextState;
 use crate::error::HttpResult;
 use crate::limits::UNCHARGED_BYTES;
-use crate::quota::{Connection, Permit, QuotaError, Resource};
+use crate::quota::{Connection, QuotaError, Resource};
 use crate::response_pacer::HasEffect;
 
-struct ChargedBytes {
+struct ChargedBytes<P> {
     bytes: Bytes,
-    _permit: Permit,
+    _permit: P,
 }
 
-impl AsRef<[u8]> for ChargedBytes {
+impl<P> AsRef<[u8]> for ChargedBytes<P> {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
 }
 
-/// Replaces a response that exceeds the budget with a 429, and ends such a stream.
+/// Replaces a response that exceeds the budget with a 429. An event stream charges its own pages.
 pub(crate) async fn charge_response(
     State(context): ContextState,
     response: Response,
 ) -> HttpResult<Response> {
     let size_bytes = response.body().size_hint().exact();
-    if size_bytes.is_some_and(|size_bytes| size_bytes <= UNCHARGED_BYTES as u64) {
+    if size_bytes.is_none_or(|size_bytes| size_bytes <= UNCHARGED_BYTES as u64) {
         return Ok(response);
     }
     let (parts, body) = response.into_parts();
-    if size_bytes.is_none() {
-        let chunks = body
-            .into_data_stream()
-            .map(|chunk| charge_bytes(chunk?, Resource::ResponseBytes).map_err(axum::Error::new));
-        return Ok(Response::from_parts(parts, Body::from_stream(chunks)));
-    }
     let bytes = (axum::body::to_bytes(body, usize::MAX).await)
         .map_err(|error| context.create_error(ErrorCode::Unavailable, error.to_string()))?;
     // Downloads of blocks have their own budget, so that they never displace receipts.
@@ -57,8 +50,13 @@ pub(crate) async fn charge_response(
     }
 }
 
-fn charge_bytes(bytes: Bytes, resource: Resource) -> Result<Bytes, QuotaError> {
+pub(crate) fn charge_bytes(bytes: Bytes, resource: Resource) -> Result<Bytes, QuotaError> {
     let charged_bytes = bytes.len().saturating_sub(UNCHARGED_BYTES);
     let permit = Connection::get_current().reserve_units(resource, charged_bytes)?;
-    Ok(Bytes::from_owner(ChargedBytes { bytes, _permit: permit }))
+    Ok(attach_permit(bytes, permit))
+}
+
+/// Returns `bytes`, whose last reference then drops `permit`.
+pub(crate) fn attach_permit(bytes: Bytes, permit: impl Send + 'static) -> Bytes {
+    Bytes::from_owner(ChargedBytes { bytes, _permit: permit })
 }

@@ -15,6 +15,7 @@ use axum::response::Response;
 use dervanta_network::Network;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep_until};
 
 use crate::quota::{Connection, Pool};
@@ -27,6 +28,9 @@ const OVERHEAD_BYTES: usize = 500;
 const MAX_SHORT_BYTES: usize = 1024;
 /// The bytes of this much time are sent at once.
 const BURST_DURATION: Duration = Duration::from_millis(10);
+/// Send time of the events that may be in the [`Backlog`], for short and for long events each.
+/// Further ones wait outside it, so that an event for all streams delays no response by more.
+const MAX_EVENT_BACKLOG_MICROS: u32 = 100_000;
 
 /// The link that responses share with the node's votes and batches.
 pub trait Uplink: Send + Sync {
@@ -81,11 +85,20 @@ pub(crate) struct ResponsePacer {
     backlog: Mutex<Backlog>,
     /// When the released bytes will have left. The lock is granted in the order of arrival.
     idle_time: tokio::sync::Mutex<Instant>,
+    /// The unused microseconds of [`MAX_EVENT_BACKLOG_MICROS`].
+    short_event_time: Semaphore,
+    long_event_time: Semaphore,
 }
 
 impl ResponsePacer {
     pub fn new(uplink: Arc<dyn Uplink>) -> Arc<Self> {
-        Arc::new(Self { uplink, backlog: Mutex::default(), idle_time: Instant::now().into() })
+        Arc::new(Self {
+            uplink,
+            backlog: Mutex::default(),
+            idle_time: Instant::now().into(),
+            short_event_time: Semaphore::new(MAX_EVENT_BACKLOG_MICROS as usize),
+            long_event_time: Semaphore::new(MAX_EVENT_BACKLOG_MICROS as usize),
+        })
     }
 
     /// Returns how long a further response to the calling client would wait. Clients take turns, so
@@ -107,9 +120,23 @@ impl ResponsePacer {
 
     /// Returns when the calling client may be sent `size_bytes`. A client that disconnects before,
     /// because another node was faster, costs nothing.
-    async fn wait_for_turn(&self, pool: Pool, size_bytes: usize) {
+    async fn wait_for_turn(self: &Arc<Self>, pool: Pool, size_bytes: usize) {
         if let Some(rate) = self.uplink.get_spare_bytes_per_second() {
+            let event_time = match pool {
+                Pool::ShortEvent => Some(&self.short_event_time),
+                Pool::LongEvent => Some(&self.long_event_time),
+                _ => None,
+            };
+            let _queued_response = event_time.is_none().then(|| self.queue_bytes(size_bytes));
             let _turn = Connection::get_current().wait_for_turn(pool).await;
+            let _queued_event = match event_time {
+                Some(event_time) => {
+                    let micros = compute_send_time(size_bytes, rate).as_micros();
+                    let micros = micros.min(MAX_EVENT_BACKLOG_MICROS.into()) as u32;
+                    Some((event_time.acquire_many(micros).await, self.queue_bytes(size_bytes)))
+                }
+                None => None,
+            };
             let mut idle_time = self.idle_time.lock().await;
             if *idle_time > Instant::now() + BURST_DURATION {
                 sleep_until(*idle_time - BURST_DURATION).await;
@@ -120,14 +147,15 @@ impl ResponsePacer {
         self.uplink.record_client_bytes(size_bytes);
     }
 
-    fn pace_chunk(self: &Arc<Self>, chunk: Bytes) -> impl Stream<Item = Bytes> + use<> {
-        stream::unfold((self.queue_bytes(chunk.len()), chunk), async |(queued, mut chunk)| {
+    /// A part enters the [`Backlog`] only once the reader has taken the previous one.
+    fn pace_chunk(self: Arc<Self>, pool: Pool, chunk: Bytes) -> impl Stream<Item = Bytes> {
+        stream::unfold((self, pool, chunk), async |(pacer, pool, mut chunk)| {
             if chunk.is_empty() {
                 return None;
             }
             let part = chunk.split_to(chunk.len().min(MAX_PART_BYTES));
-            queued.pacer.wait_for_turn(Pool::LongResponse, part.len()).await;
-            Some((part, (queued, chunk)))
+            pacer.wait_for_turn(pool, part.len()).await;
+            Some((part, (pacer, pool, chunk)))
         })
     }
 }
@@ -152,13 +180,20 @@ pub(crate) async fn pace_response(
             let is_urgent =
                 size_bytes <= MAX_SHORT_BYTES || response.extensions().get::<HasEffect>().is_some();
             let pool = if is_urgent { Pool::UrgentResponse } else { Pool::LongResponse };
-            let queued = pacer.queue_bytes(size_bytes + OVERHEAD_BYTES);
-            pacer.wait_for_turn(pool, queued.size_bytes).await;
+            pacer.wait_for_turn(pool, size_bytes + OVERHEAD_BYTES).await;
             response
         }
         size_bytes => {
             response.headers_mut().extend(size_bytes.map(|size| (CONTENT_LENGTH, size.into())));
-            let pace_chunk = move |chunk| pacer.pace_chunk(chunk).map(Ok::<_, axum::Error>);
+            let pace_chunk = move |chunk: Bytes| {
+                // Only an event stream has no size.
+                let pool = match size_bytes {
+                    Some(_) => Pool::LongResponse,
+                    None if chunk.len() <= MAX_SHORT_BYTES => Pool::ShortEvent,
+                    None => Pool::LongEvent,
+                };
+                pacer.clone().pace_chunk(pool, chunk).map(Ok::<_, axum::Error>)
+            };
             response.map(|body| {
                 Body::from_stream(body.into_data_stream().map_ok(pace_chunk).try_flatten())
             })

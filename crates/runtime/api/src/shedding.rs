@@ -11,7 +11,7 @@ use dervanta_types::api::{
 
 use crate::context::Context;
 use crate::error::{HttpError, HttpResult};
-use crate::quota::Pool;
+use crate::quota::{Connection, Pool};
 use crate::submission_filter::{Pressure, Selection};
 
 /// The polls of a block end at once, so their reads and responses may wait this many times as long.
@@ -35,12 +35,19 @@ impl Context {
             cpu: compute_pressure(check_delay.max(read_delay / READ_DELAY_FACTOR)),
             uplink: compute_pressure(response_delay / RESPONSE_DELAY_FACTOR),
         };
+        let client = Connection::get_current().get_address();
         let (is_retry, selection) = {
             let mut filter = self.submission_filter.lock();
             let is_retry = filter.record_request(&transactions) || is_retry;
             (
                 is_retry,
-                filter.select_transactions(transactions.len(), is_retry, pressure, Instant::now()),
+                filter.select_transactions(
+                    client,
+                    transactions.len(),
+                    is_retry,
+                    pressure,
+                    Instant::now(),
+                ),
             )
         };
         if selection == Selection::All {

@@ -5,10 +5,13 @@
 //! at zero whenever a new transaction is refused.
 
 use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use dervanta_overlay::TokenBucket;
 use dervanta_types::api::EncodedTransaction;
+
+use crate::client_usage::ClientUsage;
 
 /// Requests wait while other threads have the CPU, and refusing a low load would free none of it.
 /// So this rate, which costs about a tenth of a core, is admitted at any CPU pressure.
@@ -50,6 +53,8 @@ pub(crate) struct SubmissionFilter {
     start_time: Instant,
     /// Admits [`MIN_TRANSACTIONS_PER_SECOND`].
     minimum_bucket: TokenBucket,
+    /// The clients' recent charges to `minimum_bucket`.
+    usage: ClientUsage,
     /// Number of retries that may be admitted. A large request can make it negative.
     retry_token_count: f64,
     refill_time: Instant,
@@ -67,6 +72,7 @@ impl SubmissionFilter {
         Self {
             start_time: now,
             minimum_bucket: TokenBucket::default(),
+            usage: ClientUsage::default(),
             retry_token_count: 1.0,
             refill_time: now,
             refusal_time: None,
@@ -86,6 +92,7 @@ impl SubmissionFilter {
 
     pub fn select_transactions(
         &mut self,
+        client: IpAddr,
         transaction_count: usize,
         is_retry: bool,
         pressure: Pressure,
@@ -98,8 +105,8 @@ impl SubmissionFilter {
         self.refill_retry_tokens(now);
         let is_admitted = pressure.uplink <= 1.0
             && match is_retry {
-                true => self.admit_retries(transaction_count, pressure.cpu, now),
-                false => self.admit_new_transactions(transaction_count, pressure.cpu, now),
+                true => self.admit_retries(client, transaction_count, pressure.cpu, now),
+                false => self.admit_new_transactions(client, transaction_count, pressure.cpu, now),
             };
         if is_admitted {
             Selection::All
@@ -123,23 +130,30 @@ impl SubmissionFilter {
             self.retry_token_count.min(max_rate * BURST_DURATION.as_secs_f64());
     }
 
-    fn admit_retries(&mut self, transaction_count: usize, cpu_pressure: f64, now: Instant) -> bool {
+    fn admit_retries(
+        &mut self,
+        client: IpAddr,
+        transaction_count: usize,
+        cpu_pressure: f64,
+        now: Instant,
+    ) -> bool {
         if self.retry_token_count > 0.0 && cpu_pressure <= MAX_RETRY_PRESSURE {
             self.retry_token_count -= transaction_count as f64;
             return true;
         }
         // The other half of the bucket is reserved for new transactions.
-        self.charge_minimum_rate(transaction_count, BURST_DURATION / 2, now)
+        self.charge_minimum_rate(client, transaction_count, BURST_DURATION / 2, now)
     }
 
     fn admit_new_transactions(
         &mut self,
+        client: IpAddr,
         transaction_count: usize,
         cpu_pressure: f64,
         now: Instant,
     ) -> bool {
-        let is_admitted =
-            self.charge_minimum_rate(transaction_count, BURST_DURATION, now) || cpu_pressure <= 1.0;
+        let is_admitted = self.charge_minimum_rate(client, transaction_count, BURST_DURATION, now)
+            || cpu_pressure <= 1.0;
         if !is_admitted {
             self.retry_token_count += transaction_count as f64 * RETRIES_PER_REFUSAL;
             self.refusal_time = Some(now);
@@ -147,18 +161,23 @@ impl SubmissionFilter {
         is_admitted
     }
 
-    /// An empty bucket is not charged, so a long overload leaves the debt of at most one request.
+    /// A client may overdraw the bucket by as much as it has charged less than the heaviest client,
+    /// which then waits until that is repaid. Clients therefore share the rate equally.
     fn charge_minimum_rate(
         &mut self,
+        client: IpAddr,
         transaction_count: usize,
         burst: Duration,
         now: Instant,
     ) -> bool {
         let time = now - self.start_time;
-        let has_tokens = self.minimum_bucket.has_tokens(burst, time);
+        let compute_cost =
+            |count: usize| Duration::from_secs_f64(count as f64 / MIN_TRANSACTIONS_PER_SECOND);
+        let credit = compute_cost(self.usage.compute_credit(client, transaction_count, time));
+        let has_tokens = self.minimum_bucket.has_tokens(burst + credit, time);
         if has_tokens {
-            let cost = transaction_count as f64 / MIN_TRANSACTIONS_PER_SECOND;
-            self.minimum_bucket.charge_cost(Duration::from_secs_f64(cost), time);
+            self.minimum_bucket.charge_cost(compute_cost(transaction_count), time);
+            self.usage.record_transactions(client, transaction_count);
         }
         has_tokens
     }
@@ -166,7 +185,11 @@ impl SubmissionFilter {
 
 #[cfg(test)]
 mod tests {
+    use std::net::Ipv4Addr;
+
     use super::*;
+
+    const CLIENT: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 0));
 
     /// A node whose CPU checks 1,000 transactions a second, in their order of arrival.
     struct TestNode {
@@ -191,8 +214,13 @@ mod tests {
                     for _ in 0..rate / 100 {
                         let pressure =
                             Pressure { cpu: self.queued_count as f64 / 100.0, uplink: 0.0 };
-                        if self.filter.select_transactions(1, index == 0, pressure, self.now)
-                            == Selection::All
+                        if self.filter.select_transactions(
+                            CLIENT,
+                            1,
+                            index == 0,
+                            pressure,
+                            self.now,
+                        ) == Selection::All
                         {
                             counts[index] += 1;
                             self.queued_count += 1;
@@ -230,7 +258,8 @@ mod tests {
             now += Duration::from_millis(10);
             let pressure = Pressure { cpu: get_pressure(step_index), uplink: 0.0 };
             for (index, rate) in rates.into_iter().enumerate() {
-                let selection = filter.select_transactions(rate / 100, index == 0, pressure, now);
+                let selection =
+                    filter.select_transactions(CLIENT, rate / 100, index == 0, pressure, now);
                 if selection == Selection::All && step_index >= 1000 {
                     counts[index] += rate / 100;
                 }
@@ -257,10 +286,36 @@ mod tests {
     }
 
     #[test]
+    fn flooding_addresses_get_only_their_share_of_the_minimum_rate() {
+        for (flooder_count, is_retry, cpu) in [(1, true, 0.0), (4, false, 2.0)] {
+            let TestNode { mut filter, mut now, .. } = TestNode::new();
+            let mut counts = [0; 2];
+            for step_index in 0..6000 {
+                now += Duration::from_millis(10);
+                let mut admit = |host: u8, count, is_retry, cpu| {
+                    let (client, pressure) =
+                        ([192, 0, 2, host].into(), Pressure { cpu, uplink: 0.0 });
+                    let selection =
+                        filter.select_transactions(client, count, is_retry, pressure, now);
+                    count * usize::from(selection == Selection::All)
+                };
+                for host in 0..flooder_count {
+                    counts[0] += admit(host, 1000, step_index % 2 == 0, 2.0);
+                }
+                if step_index % 50 == 0 {
+                    counts[1] += admit(100, 1, is_retry, cpu);
+                }
+            }
+            assert!(counts[1] >= 110, "flooder_count={flooder_count}, counts={counts:?}");
+            assert!(counts[0] <= 70 * 250, "flooder_count={flooder_count}, counts={counts:?}");
+        }
+    }
+
+    #[test]
     fn pressure_selects_urgent_purchases_and_then_nothing_beyond_the_minimum_rate() {
         let TestNode { mut filter, now, .. } = TestNode::new();
         let mut select = |count, cpu, uplink| {
-            filter.select_transactions(count, false, Pressure { cpu, uplink }, now)
+            filter.select_transactions(CLIENT, count, false, Pressure { cpu, uplink }, now)
         };
         assert_eq!(
             [select(1, 0.0, 2.0), select(1024, 9.0, 0.0)],

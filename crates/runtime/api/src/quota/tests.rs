@@ -42,3 +42,15 @@ fn serves_one_block_above_the_capacity_at_a_time() {
     let _permit = connection.clone().reserve_units(BlockBytes, 11).unwrap();
     assert!(connection.reserve_units(BlockBytes, 1).is_err());
 }
+
+#[test]
+fn a_new_address_replaces_the_longest_idle_connection() {
+    let quotas = Quotas::new([(Connections, 3), (ResponseBytes, 10)]);
+    let connections = [1, 2, 3].map(|host| connect_from(&quotas, &format!("192.0.2.{host}")));
+    let _first_permit = connections[0].clone().reserve_units(ResponseBytes, 1).unwrap();
+    drop(connections[1].clone().reserve_units(ResponseBytes, 1));
+    let _second_permit = connect_from(&quotas, "192.0.2.4").reserve_units(ResponseBytes, 1);
+    assert_eq!(connections.each_ref().map(|entry| is_evicted(entry)), [false, false, true]);
+    // An address that already has its share gets no second connection.
+    assert!(quotas.admit_connection("192.0.2.4".parse().unwrap()).is_err());
+}

@@ -56,6 +56,19 @@ impl Fixture {
         }))
     }
 
+    /// Like [`Self::start_response`], for a stream with one event.
+    fn start_event(&self, host: u8, size_bytes: usize) -> JoinHandle<Option<usize>> {
+        let (pacer, uplink) = (self.pacer.clone(), self.uplink.clone());
+        tokio::spawn(self.connect_client(host).run_until_evicted(async move {
+            let start_bytes = uplink.sent_bytes.load(Relaxed);
+            let chunks = stream::iter([Ok::<_, axum::Error>(vec![0; size_bytes])]);
+            let response = Response::new(Body::from_stream(chunks));
+            let body = pace_response(State(Some(pacer)), response).await.into_body();
+            assert_eq!(axum::body::to_bytes(body, usize::MAX).await.unwrap().len(), size_bytes);
+            uplink.sent_bytes.load(Relaxed) - start_bytes
+        }))
+    }
+
     async fn estimate_delay(&self, host: u8) -> Duration {
         let estimate = async { self.pacer.estimate_delay() };
         self.connect_client(host).run_until_evicted(estimate).await.unwrap()
@@ -105,4 +118,34 @@ async fn sends_nothing_to_clients_that_disconnect_while_they_wait() {
     join_all(tasks).await;
     assert_eq!(fixture.estimate_delay(20).await, Duration::ZERO);
     assert_eq!(fixture.uplink.sent_bytes.load(Relaxed), 10_000);
+}
+
+#[tokio::test]
+async fn large_event_for_all_streams_delays_no_response_and_no_short_event() {
+    let fixture = Fixture::new(Some(1_000_000));
+    let _tasks = Vec::from_iter((0..200).map(|host| fixture.start_event(host, 400_000)));
+    while fixture.uplink.sent_bytes.load(Relaxed) < 3 * MAX_PART_BYTES {
+        yield_now().await;
+    }
+    for host in [0, 200] {
+        assert!(fixture.estimate_delay(host).await <= SECOND / 10);
+    }
+    for task in [fixture.start_response(0, RECEIPTS_BYTES), fixture.start_event(200, 700)] {
+        let sent_bytes = task.await.unwrap().unwrap();
+        assert!(sent_bytes <= 500_000, "{sent_bytes} bytes were sent during the wait");
+    }
+}
+
+#[tokio::test]
+async fn bytes_that_a_slow_reader_has_not_requested_are_no_backlog() {
+    let fixture = Fixture::new(Some(1_000_000));
+    let read_first_part = async {
+        let response = Response::new(Body::from(vec![0; 10_000_000]));
+        let response = pace_response(State(Some(fixture.pacer.clone())), response).await;
+        let mut parts = response.into_body().into_data_stream();
+        parts.next().await.unwrap().unwrap();
+        fixture.pacer.estimate_delay()
+    };
+    let delay = fixture.connect_client(0).run_until_evicted(read_first_part).await;
+    assert_eq!(delay, Some(Duration::ZERO));
 }

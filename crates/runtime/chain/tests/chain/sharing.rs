@@ -1,9 +1,14 @@
 //! One address holds all of a resource, and another is still served.
 
+use std::io::Write;
+use std::sync::Arc;
+
+use dervanta_api::Uplink;
 use dervanta_types::api::*;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
 use crate::support::*;
@@ -108,4 +113,40 @@ async fn bounds_the_queries_of_waiting_requests() {
     let mut stream = send_text(&node.api, OTHER_HOST, &format_poll(100, 0)).await;
     assert_eq!(read_status(&mut stream).await, Some(200));
     assert_eq!(polls.join_all().await, [None]);
+}
+
+/// An uplink without a limit, which reports the size of each response when the node creates it.
+struct RecordingUplink(UnboundedSender<usize>);
+
+impl Uplink for RecordingUplink {
+    fn get_spare_bytes_per_second(&self) -> Option<u64> {
+        None
+    }
+
+    fn record_client_bytes(&self, size_bytes: usize) {
+        _ = self.0.send(size_bytes);
+    }
+}
+
+/// The node runs on the test's thread, so it starts with all requests in its sockets.
+#[tokio::test]
+async fn pipelined_record_reads_delay_no_other_address() {
+    let (mut fixture, (sender, mut sizes)) = (Fixture::new(), unbounded_channel());
+    fixture.limits.uplink = Some(Arc::new(RecordingUplink(sender)));
+    let node = fixture.start_node().await;
+    let mut streams = Vec::new();
+    for host in [BUSY_HOST; 50].into_iter().chain([OTHER_HOST]) {
+        streams.push(send_text(&node.api, host, "").await.into_std().unwrap());
+    }
+    let format_read = |id| format!("GET /v1/accounts/{id}?allow_stale=true HTTP/1.1\r\n\r\n");
+    for stream in &mut streams[..50] {
+        stream.write_all(format_read(0).repeat(16).as_bytes()).unwrap();
+    }
+    // The error for a missing account has another size than a record.
+    streams[50].write_all(format_read(99).as_bytes()).unwrap();
+    let (first_size, mut earlier_count) = (sizes.recv().await, 1);
+    while sizes.recv().await == first_size {
+        earlier_count += 1;
+    }
+    assert!(earlier_count < 200, "{earlier_count} responses preceded that of the other address");
 }

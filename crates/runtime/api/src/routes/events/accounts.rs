@@ -46,7 +46,7 @@ impl AccountSource {
             access.require_disk()?;
             let (page, mut text) = (index.read_account_events(&request)?, String::new());
             page.events.iter().for_each(|(id, data)| append_event(&mut text, *id, data));
-            Ok(Page { bytes: text.into(), last_id: page.last_id })
+            Ok(Page { bytes: text.into(), last_id: page.last_id, is_shared: false })
         });
         read.await
     }

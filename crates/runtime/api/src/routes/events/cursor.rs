@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::error::HttpResult;
 use crate::event_source::{Page, read_page};
 use crate::quota::{Permit, Resource};
+use crate::response_budget::charge_bytes;
 
 /// Time for which a browser waits before it reconnects.
 const RECONNECTION_DELAY_MS: u64 = 1000;
@@ -124,10 +125,15 @@ impl Cursor {
             None => load_page(&self.context, next_id).await?,
         };
         self.last_id = page.last_id;
-        Ok((!page.bytes.is_empty()).then(|| {
-            self.record_send();
-            page.bytes
-        }))
+        if page.bytes.is_empty() {
+            return Ok(None);
+        }
+        self.record_send();
+        if page.is_shared {
+            return Ok(Some(page.bytes));
+        }
+        let bytes = charge_bytes(page.bytes, Resource::ResponseBytes);
+        bytes.map(Some).map_err(|error| self.context.report_overload(&error))
     }
 
     /// An ID without data moves the client's position past heights that had no event for it, which
@@ -150,6 +156,5 @@ impl Cursor {
 
 async fn load_page(context: &Context, first_id: EventId) -> HttpResult<Page> {
     let read = move |backend: &Backend, access| read_page(backend, first_id, access);
-    let cell = context.events.get_page_cell(first_id);
-    cell.get_or_try_init(|| context.run_event_read(read)).await.cloned()
+    context.events.load_page(first_id, context.run_event_read(read)).await
 }
