@@ -79,3 +79,11 @@ test('adds no node if isHedged is false', async () => {
   const { runRead } = simulateNodes([{ headersMs: 4000 }, NEAR]);
   expect(await runRead({ isHedged: false })).toEqual({ result: 0, startTimesMs: [0] });
 });
+
+test('a read of pages outlasts the read timeout, and still starts beside a slow node', async () => {
+  const { runRead } = simulateNodes([
+    { headersMs: 20, endMs: 900_000 },
+    { headersMs: 20, endMs: 100_000 },
+  ]);
+  expect(await runRead({ isPaged: true })).toMatchObject({ result: 1 });
+});

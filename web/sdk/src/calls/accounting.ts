@@ -96,7 +96,7 @@ export async function getStatements(
       };
       statements[index] = await reader.readWithFailover(
         (attempt) => fetchStatement(attempt, account, period, balances),
-        { signal: deadline.signal, needsIndex: true },
+        { signal: deadline.signal, needsIndex: true, isPaged: true },
       );
     }
   };

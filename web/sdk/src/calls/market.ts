@@ -89,7 +89,7 @@ export async function getAssetStatement(
   return reader.readWithFailover(
     (attempt) =>
       fetchStatement(attempt, account, { asset, fromHeight, toHeight: height }, balances),
-    { signal, needsIndex: true },
+    { signal, needsIndex: true, isPaged: true },
   );
 }
 

@@ -11,6 +11,7 @@ import type { Draw } from '../schema/draw.js';
 import type { PrizeTable } from '../schema/market.js';
 import { MARKET_TABLES, type MarketTable } from '../schema/market-proofs.js';
 import type { Table } from '../schema/proofs.js';
+import { SharedReads } from '../shared-reads.js';
 import { type CallOptions, Deadline, waitUntil } from '../timing.js';
 import { getConfirmedTimeMs } from '../trust/checkpoint.js';
 import { CloseTimes } from '../transaction/close-times.js';
@@ -30,6 +31,8 @@ export class Reader {
   readonly closeTimes: CloseTimes;
   readonly beacons = createBeaconCaches(this);
   readonly #knownTables = new KnownTables();
+  /** By the highest height at their start. */
+  readonly #contextReads = new SharedReads((_, signal) => this.getState({ signal }));
 
   constructor(
     readonly view: ChainView,
@@ -104,7 +107,8 @@ export class Reader {
   async getRecentContext({ signal }: CallOptions, maxAgeMs = Infinity) {
     signal?.throwIfAborted();
     const { certificate, summary } =
-      (await this.view.findRecentState(maxAgeMs)) ?? (await this.getState({ signal }));
+      (await this.view.findRecentState(maxAgeMs)) ??
+      (await this.#contextReads.joinRead(this.view.highestHeight, signal));
     return {
       ...certificate.statement,
       confirmedTimeMs: getConfirmedTimeMs({ certificate, summary }),

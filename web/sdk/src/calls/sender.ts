@@ -74,6 +74,8 @@ const MIN_VALIDITY_TO_AGE_RATIO = 4;
 
 export class Sender {
   readonly #precheckPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
+  /** A call takes one before it fixes its expiry, so that a queue does not consume its validity. */
+  readonly #buildPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
   readonly #pacing: Pacing;
   /** The senders of which a transaction has expired after a refusal, and none has passed a check since. */
   readonly #refusedSenders = new Set<number>();
@@ -198,15 +200,21 @@ export class Sender {
     // The expiry counts from the state's height, so the age of that state shortens the validity.
     const validityMs =
       options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
-    return signInCallOrder(chainId, options, async (itemVersions) => {
+    const buildBody = async (itemVersions: SignOptions['itemVersions']) => {
       const context = await this.#getContext(options, validityMs / MIN_VALIDITY_TO_AGE_RATIO);
-      let body = createBody(plan, context, { ...options, itemVersions });
+      const body = createBody(plan, context, { ...options, itemVersions });
       // A precheck reads the draws, whose close times then limit the expiry.
       await Promise.all([
         checkBody(body, parties),
         checkPendingRecoveries(this.reader, body, options),
       ]);
-      if (options.expiry === undefined) body = closeTimes.limitExpiry(body, context, view.nowMs);
+      return options.expiry === undefined
+        ? closeTimes.limitExpiry(body, context, view.nowMs)
+        : body;
+    };
+    return signInCallOrder(chainId, options, async (itemVersions) => {
+      const releasePermit = await this.#buildPermits.acquirePermit(options.signal);
+      const body = await buildBody(itemVersions).finally(releasePermit);
       return signAsParties(chainId, createUnsignedTransaction(body), parties);
     });
   }

@@ -7,6 +7,8 @@ import type { Hex } from '../schema/codec.js';
 const DOMAIN_SEPARATION_TAG = 'BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_';
 /** Each takes about 40 kB. */
 const MAX_CACHED_KEY_COUNT = 64;
+/** Each takes about 400 bytes. */
+const MAX_CACHED_SIGNATURE_COUNT = 1024;
 
 const { G1, G2, fields, shortSignatures, utils } = bls12_381;
 
@@ -15,6 +17,8 @@ type Lines = ReturnType<typeof utils.calcPairingPrecomputes>;
 
 let generatorLines: Lines | undefined;
 const linesByKey = new Map<Hex, Lines>();
+/** The arguments of the newest valid checks, oldest first. Every stream checks the same beacons. */
+const validChecks = new Set<string>();
 
 /**
  * Returns whether `signature` is that of `publicKey` on `message`.
@@ -23,6 +27,15 @@ const linesByKey = new Map<Hex, Lines>();
  * one, of a point of G1 that is not the identity.
  */
 export function isSignatureValid(publicKey: Hex, message: Hex, signature: Hex): boolean {
+  const check = JSON.stringify([publicKey, message, signature]);
+  if (validChecks.has(check)) return true;
+  if (!isPairingValid(publicKey, message, signature)) return false;
+  const [oldestCheck = check] = validChecks.add(check);
+  if (validChecks.size > MAX_CACHED_SIGNATURE_COUNT) validChecks.delete(oldestCheck);
+  return true;
+}
+
+function isPairingValid(publicKey: Hex, message: Hex, signature: Hex): boolean {
   try {
     const point = G1.Point.fromHex(signature);
     if (point.is0() || point.toHex(true) !== signature) return false;

@@ -83,6 +83,8 @@ export interface ReadOptions {
   isHedged?: boolean;
   /** Whether only indexed nodes serve the route. */
   needsIndex?: boolean;
+  /** Whether only each request has a timeout, in a read of a bounded number of pages. */
+  isPaged?: boolean;
 }
 
 /** The configured nodes. */
@@ -155,7 +157,13 @@ export class Endpoints {
    */
   async readWithFailover<T>(
     read: (node: Endpoint, signal: AbortSignal) => Promise<T>,
-    { signal, timeoutMs = this.readTimeoutMs, isHedged = true, needsIndex = false }: ReadOptions,
+    {
+      signal,
+      timeoutMs = this.readTimeoutMs,
+      isHedged = true,
+      needsIndex = false,
+      isPaged = false,
+    }: ReadOptions,
   ): Promise<T> {
     const maxAttemptCount = clampNumber(
       3 * this.nodes.length,
@@ -163,7 +171,7 @@ export class Endpoints {
       MAX_READ_ATTEMPT_COUNT,
     );
     const { nodes, regions } = this;
-    const deadline = new Deadline(timeoutMs, signal);
+    const deadline = new Deadline(isPaged ? Infinity : timeoutMs, signal);
     const [nearNode] =
       regions.hasSeveralRegions && !needsIndex
         ? await regions.sampleNearNodes(1, deadline.signal)

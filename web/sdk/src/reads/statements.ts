@@ -9,6 +9,10 @@ import { ACCOUNT_TABLE } from '../schema/proofs.js';
 import { checkEntryCount, verifyRecord } from '../verify/proofs.js';
 import { checkStateRoot, computeStateRoot } from '../verify/state.js';
 import type { Attempt } from './attempt.js';
+import { retryPage } from './page-retries.js';
+
+/** A longer statement must be read in several periods. */
+const MAX_STATEMENT_ROW_COUNT = 1_000_000;
 
 /** The heights of a statement. Both are inclusive. */
 export interface StatementPeriod {
@@ -82,7 +86,12 @@ export async function fetchStatement(
   let last = { height: 0, index: -1, balance: 0n };
   // Pages must be full, so that a node cannot extend the read without rows.
   const fetchFullPage = async (cursor?: string | null) => {
-    const page = await fetchStatementPage(attempt, account, options, cursor);
+    checkCondition(
+      rows.length < MAX_STATEMENT_ROW_COUNT,
+      `exceeds ${MAX_STATEMENT_ROW_COUNT} rows; request a shorter period`,
+    );
+    const fetchPage = () => fetchStatementPage(attempt, account, options, cursor);
+    const page = await (cursor ? retryPage(fetchPage, attempt.signal) : fetchPage());
     if (page.nextCursor !== null) checkEntryCount(MAX_PAGE_SIZE, page.entries.length);
     return page;
   };

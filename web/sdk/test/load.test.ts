@@ -1,0 +1,115 @@
+/** Bursts of calls and long reads, against mocks. */
+
+import { hexToBytes } from '@noble/hashes/utils.js';
+import { expect, test, vi } from 'vitest';
+import { Reader } from '../src/calls/reader.js';
+import { Sender } from '../src/calls/sender.js';
+import type { ChainView } from '../src/chain-view.js';
+import { isSignatureValid } from '../src/crypto/bls.js';
+import { requireField } from '../src/errors.js';
+import type { Endpoints } from '../src/network/endpoints.js';
+import { NodeClient } from '../src/network/node-client.js';
+import { MAX_PAGE_SIZE } from '../src/paged-list.js';
+import { fetchStatement } from '../src/reads/statements.js';
+import { CERTIFIED_STATE } from '../src/schema/chain.js';
+import { GENESIS } from '../src/schema/genesis.js';
+import { Wallet } from '../src/wallet.js';
+import { answerWithError, startProxy } from './support/proxy.js';
+import { VECTORS } from './support/vectors.js';
+
+vi.mock('@noble/hashes/utils.js', { spy: true });
+
+const PROOF = VECTORS.proofs.draw.input.proof as Record<string, unknown>;
+
+/** Returns a reader that knows no recent state, and the mock that serves its reads. */
+function createReader() {
+  const state = CERTIFIED_STATE.parse(VECTORS.trust.key_path.input.state);
+  const view = {
+    keys: { chainId: PROOF.chain_id, genesis: GENESIS.parse(PROOF.genesis) },
+    highestHeight: 0,
+    nowMs: state.certificate.statement.timestampMs,
+    findRecentState: () => Promise.resolve(undefined),
+    getReadQuery: () => ({}),
+  } as unknown as ChainView;
+  const readWithFailover = vi.fn(() => Promise.resolve(state));
+  const reader = new Reader(view, { readWithFailover } as unknown as Endpoints);
+  return { reader, state, readWithFailover };
+}
+
+test('concurrent calls share one read of the state, which outlives an aborted call', async () => {
+  const { reader, readWithFailover } = createReader();
+  const controller = new AbortController();
+  const abortedCall = reader.getRecentContext({ signal: controller.signal });
+  const calls = Array.from({ length: 100 }, () => reader.getRecentContext({}));
+  controller.abort();
+  await expect(abortedCall).rejects.toMatchObject({ name: 'AbortError' });
+  await Promise.all(calls);
+  expect(readWithFailover).toHaveBeenCalledTimes(1);
+  await reader.getRecentContext({});
+  expect(readWithFailover).toHaveBeenCalledTimes(2);
+});
+
+test('a queued call fixes its expiry when its precheck starts', async () => {
+  const { reader, state } = createReader();
+  const sender = new Sender(reader);
+  // The chain advances by one block during each check.
+  vi.spyOn(sender, 'findPersistentFailure').mockImplementation(async () => {
+    await new Promise((resolve) => setTimeout(resolve));
+    state.certificate.statement.height++;
+    return { code: 'insufficient_balance' } as never;
+  });
+  const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
+  const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
+  const results = await Promise.all(
+    Array.from({ length: 300 }, () => sender.executeSteps(steps, {})),
+  );
+  const expiries = results.map(({ transaction }) => transaction.body.expiry);
+  expect(Math.max(...expiries) - Math.min(...expiries)).toBeGreaterThan(128);
+});
+
+test('checks a valid signature once, and accepts no other from the cache', () => {
+  const vector = requireField(
+    VECTORS.bls_signatures.find(({ is_valid }) => is_valid),
+    'vector',
+  );
+  const { public_key, message, signature } = vector;
+  const countDecodes = () => {
+    vi.mocked(hexToBytes).mockClear();
+    expect(isSignatureValid(public_key, message, signature)).toBe(true);
+    return vi.mocked(hexToBytes).mock.calls.length;
+  };
+  expect([countDecodes(), countDecodes()]).toEqual([1, 0]);
+  const checkOtherMessage = () => isSignatureValid(public_key, `${message}00`, signature);
+  expect([checkOtherMessage(), checkOtherMessage()]).toEqual([false, false]);
+});
+
+test('a statement continues at the page that a node has refused', async () => {
+  const refusals = [answerWithError(429, 'overloaded'), () => new Response('', { status: 503 })];
+  const endpoint = await startProxy('', /./, (request) => {
+    const isFirst = !request.url.includes('cursor=');
+    const refuseRequest = isFirst ? undefined : refusals.pop();
+    if (refuseRequest) return refuseRequest(request);
+    const row = { account: 1, asset: 0, height: isFirst ? 1 : 2, timestamp_ms: 0, cause: 'fee' };
+    return Response.json({
+      height: 2,
+      from_height: 0,
+      to_height: 2,
+      entries: Array.from({ length: isFirst ? MAX_PAGE_SIZE : 1 }, (_, index) => ({
+        ...row,
+        index,
+        amount: '0',
+        fee: '0',
+        balance: '0',
+      })),
+      next_cursor: isFirst ? 'next' : null,
+    });
+  });
+  const attempt = {
+    view: createReader().reader.view,
+    node: new NodeClient(endpoint, 60_000),
+    signal: new AbortController().signal,
+  };
+  const balances = { openingBalance: undefined, closingBalance: 0n };
+  const { rows } = await fetchStatement(attempt, 1, { toHeight: 2 }, balances);
+  expect(rows).toHaveLength(MAX_PAGE_SIZE + 1);
+});
