@@ -126,7 +126,7 @@ async fn validator_that_nobody_can_dial_declines_roles_until_its_port_is_open() 
     assert!(advice.contains("--advertise"), "{advice}");
 
     node.address = registered_address;
-    node.start_process(&["--upload-limit=30"]);
+    node.start_process(&["--upload-limit=30", "--region=3"]);
     let status = wait_for_status(&node.api, has_declared(Capacity(30))).await;
     assert_eq!(status.access.dialable, Some(true));
 }
