@@ -481,3 +481,115 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [old-transaction-behind-a-proxy](old-transaction-behind-a-proxy.md): A shorter index's `not_found` was not repeated.
 - [history-truncated-beside-an-unresponsive-node](history-truncated-beside-an-unresponsive-node.md): One failed request to a proxy ended the search for older entries.
 - [search-stalled-at-an-unresponsive-node](search-stalled-at-an-unresponsive-node.md): Open: skipping the node with a short timeout broke healthy ones.
+
+## Bugs and measurements after the release of version 4
+
+- [amounts-without-their-unit](amounts-without-their-unit.md): Amounts of assets lacked their decimals.
+- [applied-payouts-counted-as-remaining](applied-payouts-counted-as-remaining.md): Applied payouts were counted as remaining or refused.
+- [audit-omitted-the-reward-limit](audit-omitted-the-reward-limit.md): The audit reported false violations on a busy machine.
+- [block-age-with-a-late-clock](block-age-with-a-late-clock.md): The diagnosis called an old block new.
+- [burned-items-kept-memory](burned-items-kept-memory.md): Burned items kept their memory.
+- [catch-up-outran-the-index](catch-up-outran-the-index.md): A catch-up discarded the index's history.
+- [check-omitted-history-urls](check-omitted-history-urls.md): `node --check` passed a malformed history URL.
+- [checkpoints-did-not-bind](checkpoints-did-not-bind.md): A node voted below its checkpoint, and without comparing it.
+- [clock-step-during-votes](clock-step-during-votes.md): A clock step during a block's votes was not held.
+- [cost-on-shared-hosts](cost-on-shared-hosts.md): What a validator costs among 10,000, and on shared hosts.
+- [data-path-at-high-load](data-path-at-high-load.md): The data path on busy hosts and at ten times the load.
+- [draw-results](draw-results.md): One result for all players of a draw.
+- [endpoint-error-in-a-review](endpoint-error-in-a-review.md): An endpoint's error could rewrite a review.
+- [errors-in-a-payout-list](errors-in-a-payout-list.md): A payout list named the wrong line, and the way to skip an entry failed.
+- [example-reward-channel](example-reward-channel.md): Two seasons of the example backend shared channel numbers.
+- [expired-records-stayed-listed](expired-records-stayed-listed.md): Expired listings, offers and grants stayed listed.
+- [failed-draws-moved-items](failed-draws-moved-items.md): A failed draw moved 255 items first.
+- [failed-reads-were-permanent](failed-reads-were-permanent.md): One failed read ended a sync, a replay or a search.
+- [forged-forward-with-a-later-height](forged-forward-with-a-later-height.md): A forger escaped its ban by stating a later height.
+- [forged-snapshot-aborted-its-reader](forged-snapshot-aborted-its-reader.md): A forged snapshot aborted its reader.
+- [full-disk-prevented-pruning](full-disk-prevented-pruning.md): A full disk prevented pruning.
+- [full-size-run-of-version-4](full-size-run-of-version-4.md): Version 4 on 10,000 processes.
+- [histories-omitted-sales-and-prizes](histories-omitted-sales-and-prizes.md): Histories omitted some sales, and the prizes of plays.
+- [history-verify-wrong-verdicts](history-verify-wrong-verdicts.md): `history verify` passed a false store, failed true ones, and could run without end.
+- [idle-connections](idle-connections.md): Idle connections excluded new clients.
+- [idle-prepared-links](idle-prepared-links.md): Prepared links were down a quarter of the time.
+- [index-compaction](index-compaction.md): The index at 30,000 transactions a second.
+- [intermittent-ci-failures](intermittent-ci-failures.md): CI failed without naming a test.
+- [intermittent-web-tests](intermittent-web-tests.md): Web tests that failed on a busy machine.
+- [invented-block-fields](invented-block-fields.md): A node invented a certificate and a fee recipient.
+- [lagging-index-ended-a-traversal](lagging-index-ended-a-traversal.md): A lagging index ended a traversal early.
+- [lagging-node-denied-a-statement](lagging-node-denied-a-statement.md): A lagging node denied the account of a statement.
+- [lagging-nodes-in-the-rust-client](lagging-nodes-in-the-rust-client.md): Lagging nodes held a send, and ended a list early.
+- [lane-capacity](lane-capacity.md): A shortage of CPU time became a stall that sustained itself.
+- [lanes-on-busy-hosts](lanes-on-busy-hosts.md): Lanes on busy hosts.
+- [large-event-backlog](large-event-backlog.md): One large event stopped all submissions.
+- [large-records-loaded-once](large-records-loaded-once.md): Each waiter decoded a large record again.
+- [later-operations-in-rust](later-operations-in-rust.md): An operation of a later release stopped the Rust client.
+- [launch-without-lanes](launch-without-lanes.md): A launch finalized only empty blocks.
+- [market-audit](market-audit.md): The audit of the market.
+- [market-replay](market-replay.md): The market in the replay and in the load.
+- [market-review](market-review.md): A review of the market.
+- [minimum-rate-shares](minimum-rate-shares.md): One address got every other address's retries refused.
+- [name-lookup-for-each-dial](name-lookup-for-each-dial.md): Every dial resolved its name again.
+- [offer-order-differed](offer-order-differed.md): The order of offers differed between nodes, and ignored the issuer.
+- [pages-exceeded-client-limits](pages-exceeded-client-limits.md): Valid pages exceeded the limits of clients.
+- [passkey-providers](passkey-providers.md): Sign-up refused some working passkeys.
+- [prechecks-and-the-ledger](prechecks-and-the-ledger.md): Prechecks disagreed with the ledger.
+- [proofs-for-another-question](proofs-for-another-question.md): Genuine proofs answered another question.
+- [proposers-without-lanes](proposers-without-lanes.md): No transaction executed while no lane message arrived.
+- [proxies-withheld-receipts](proxies-withheld-receipts.md): The supplied proxies withheld receipts.
+- [pruning-node-lost-receipts](pruning-node-lost-receipts.md): A pruning node never repaired a receipt.
+- [published-blocks-reported-as-pruned](published-blocks-reported-as-pruned.md): Published blocks were reported as pruned.
+- [published-damaged-genesis](published-damaged-genesis.md): A publisher published a damaged genesis.
+- [publisher-left-holes](publisher-left-holes.md): A publisher left permanent holes in its store.
+- [pull-starvation](pull-starvation.md): Batches that no node held starved the pulls of later lanes.
+- [purchases-at-a-lagging-node](purchases-at-a-lagging-node.md): A lagging node accepted purchases that it did not deliver.
+- [read-errors-lost-intact-blocks](read-errors-lost-intact-blocks.md): Read errors cost an archive intact blocks.
+- [record-reads-take-turns](record-reads-take-turns.md): One address starved the API with record reads.
+- [records-behind-damage](records-behind-damage.md): Damage hid the intact records behind it.
+- [recovery-of-other-wallets](recovery-of-other-wallets.md): A key change missed a recovery that other wallets had signed.
+- [relaunch-memory-of-traded-items](relaunch-memory-of-traded-items.md): A relaunch needed six times a validator's memory.
+- [release-promise-check](release-promise-check.md): The promises, checked before the release of version 4.
+- [repeated-beacon-checks](repeated-beacon-checks.md): TypeScript streams each verified every beacon.
+- [repeated-commands](repeated-commands.md): A repeated command paid twice.
+- [replaced-archive-refused-to-start](replaced-archive-refused-to-start.md): A replaced chain's archive refused to start.
+- [replaced-chain-verified-without-its-end](replaced-chain-verified-without-its-end.md): `history verify` passed a replaced chain that it never compared with the relaunch.
+- [replaced-victims](replaced-victims.md): Why chosen victims miss the target on 24 nodes.
+- [replayed-state-of-a-clock-step](replayed-state-of-a-clock-step.md): A state from a clock step passed as current.
+- [restart-after-mints](restart-after-mints.md): A restart after bulk mints needed six times the memory.
+- [restart-lost-recent-plays](restart-lost-recent-plays.md): A restart lost the proofs of recent plays.
+- [restart-lowered-first-height](restart-lowered-first-height.md): A restart lowered an index's first height.
+- [restored-key-inherited-a-foreign-log](restored-key-inherited-a-foreign-log.md): A restored key inherited the safety log of another identity.
+- [retry-rate](retry-rate.md): Retries take only spare CPU time.
+- [reviewed-limits](reviewed-limits.md): Reviewed limits.
+- [salted-call-across-releases](salted-call-across-releases.md): A salted TypeScript call executed twice across an upgrade.
+- [scrub-stayed-in-the-snapshots](scrub-stayed-in-the-snapshots.md): The scrub never left the snapshots.
+- [seed-dials-in-a-stall](seed-dials-in-a-stall.md): A stall made every validator dial the seeds.
+- [shared-page-turn](shared-page-turn.md): One busy address delayed everybody's events.
+- [signing-log](signing-log.md): One log of what a wallet has signed.
+- [slow-observers](slow-observers.md): Slow nodes started the defences against silent producers.
+- [slow-readers-backlog](slow-readers-backlog.md): Slow readers got submissions refused on an idle uplink.
+- [stale-safety-log-header](stale-safety-log-header.md): A damaged vote passed as a torn tail.
+- [store-unreadable-for-a-web-server](store-unreadable-for-a-web-server.md): The supplied service made a store unreadable.
+- [survey-outlasted-its-offers](survey-outlasted-its-offers.md): A survey outlasted its offers.
+- [thousands-point-divided-a-price](thousands-point-divided-a-price.md): A thousands point divided a price by 1,000.
+- [tickets-of-a-version-1-draw](tickets-of-a-version-1-draw.md): No result for a player of a version 1 draw.
+- [typescript-cut-off-region](typescript-cut-off-region.md): A region that was cut off hid receipts from the TypeScript SDK.
+- [typescript-large-pages](typescript-large-pages.md): A valid page exceeded the TypeScript SDK's response limit.
+- [typescript-later-operation](typescript-later-operation.md): `getTransaction` failed for an operation of a later release.
+- [typescript-list-traversal](typescript-list-traversal.md): A TypeScript list ended early while one index lagged.
+- [typescript-prechecks](typescript-prechecks.md): TypeScript prechecks disagreed with the ledger.
+- [typescript-proofs-for-other-questions](typescript-proofs-for-other-questions.md): The TypeScript SDK accepted true proofs for other questions.
+- [typescript-signing-records](typescript-signing-records.md): The TypeScript SDK forgot what it had signed.
+- [typescript-stream-start](typescript-stream-start.md): A new TypeScript stream skipped its first events.
+- [typescript-thousands-point](typescript-thousands-point.md): `parseUnits` read 250.000 as 250.
+- [typescript-unbound-credits](typescript-unbound-credits.md): `predictEffect` counted credits that no signature binds.
+- [undialable-row](undialable-row.md): A row without a dialable validator halted the chain.
+- [unsynced-recomputed-results](unsynced-recomputed-results.md): Recomputed results were not durable.
+- [unusable-pending-transactions](unusable-pending-transactions.md): Transactions that could no longer execute kept their place.
+- [upgrade-ignored-a-version-1-checkpoint](upgrade-ignored-a-version-1-checkpoint.md): The upgrade asked for the checkpoint that it had been given.
+- [upgrade-kept-a-forged-snapshot](upgrade-kept-a-forged-snapshot.md): The upgrade kept a forged snapshot.
+- [uplink-estimate-that-never-recovered](uplink-estimate-that-never-recovered.md): A slow link left a validator throttled for good.
+- [version-1-pin-blocked-sync](version-1-pin-blocked-sync.md): A pinned block of version 1 prevented every later sync.
+- [version-1-plan-refused-without-a-cause](version-1-plan-refused-without-a-cause.md): A plan of version 1 was refused as forged.
+- [victim-schedule-in-a-stall](victim-schedule-in-a-stall.md): `pause_roles` delivered no victims in a stall.
+- [volunteers-under-slowness](volunteers-under-slowness.md): Slowness recruited volunteers without bound.
+- [web-market-review](web-market-review.md): Three client faults that a review of the market found.
+- [where-the-time-goes-at-ff5317c1](where-the-time-goes-at-ff5317c1.md): Where the time goes at 10,000 validators: `ff5317c1`.

@@ -1,5 +1,7 @@
 # One result for all players of a draw
 
+This entry describes the work that `6fc5bbb7` keeps. The next commit reverts it, and later ones took only its fixes and checkers.
+
 Two million players in a minute are 33,000 reads a second. Each `ticket-proof` request hashed the whole ticket list under one lock, and the explorer downloaded that list for every visitor.
 
 | Option | Result |

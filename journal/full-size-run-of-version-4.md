@@ -1,5 +1,7 @@
 # Version 4 on 10,000 processes
 
+This entry describes the work that `6fc5bbb7` keeps. The next commit reverts it, and later ones took only its fixes and checkers.
+
 ## Questions
 
 One machine with 32 cores runs about 64 nodes at full load, so it cannot form a group of 400. `plans/full-size.toml` is first rehearsed there on 20 nodes. These questions remain:

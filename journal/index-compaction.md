@@ -1,5 +1,7 @@
 # The index at 30,000 transactions a second
 
+This entry describes the work that `6fc5bbb7` keeps. The next commit reverts it, and later ones took only its fixes and checkers.
+
 Figures are single runs of the example `measure_index`, with 20 million accounts and 20 million items: one process without a network, on a shared 32-core machine at a load average of up to 115. Blocks have 15,000 transactions of uniform accounts, and arrive as fast as the index takes them.
 
 ## Problem

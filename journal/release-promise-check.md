@@ -1,5 +1,7 @@
 # The promises, checked before the release of version 4
 
+This entry describes the work that `6fc5bbb7` keeps. The next commit reverts it, and later ones took only its fixes and checkers.
+
 ## Problem
 
 No sweep of the fault schedules had run since the market, the standby roles and the history stores were added. Real processes had never lost an unsynced write, and the upgrade had one run under load. A model that wrote none of that code made this check.
