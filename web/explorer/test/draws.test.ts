@@ -9,9 +9,9 @@ import type { Route } from 'playwright-core';
 import { expect, test } from 'vitest';
 
 import { BINARY_PATH } from '../../sdk/test/support/devnet.js';
-import { setUpBefore } from '../../sdk/test/support/timeliness.js';
 import {
   ACTION_TIMEOUT_MS,
+  createDeadline,
   DESKTOP,
   expectText,
   modifyResponse,
@@ -38,8 +38,6 @@ import {
 
 const MARKUP_URI = 'javascript:alert(1)//<img src=x>\u202e';
 const RULES_TEXT = 'Adults only.';
-/** Covers the creation of a player and a draw, the first load of its page and one purchase. */
-const SHORT_DRAW_DURATION_MS = 25_000;
 
 const site = registerSite();
 
@@ -242,17 +240,17 @@ test('a ticket count names the first block of a pruned index', async () => {
 });
 
 test('a draw below its minimum shows the refund', async () => {
-  const player = await setUpBefore(SHORT_DRAW_DURATION_MS, async (closeTimeMs) => {
-    const player = await createPlayer(site, PHONE);
-    const { index } = await createRecord(
-      site.devnet,
-      0,
-      defineDraw({ closeTimeMs, rules: [{ type: 'min_ticket_count', ticketCount: 5 }] }),
-    );
-    await player.page.goto(`/draw/${index}`);
-    await executeForm(player, 'Buy 3 tickets', 'Buy tickets', { 'Number of tickets': 3 });
-    return player;
-  });
+  const player = await createPlayer(site, PHONE);
+  const deadline = createDeadline();
+  const closeTimeMs = BigInt(deadline.timeMs);
+  const { index } = await createRecord(
+    site.devnet,
+    0,
+    defineDraw({ closeTimeMs, rules: [{ type: 'min_ticket_count', ticketCount: 5 }] }),
+  );
+  await player.page.goto(`/draw/${index}`);
+  await executeForm(player, 'Buy 3 tickets', 'Buy tickets', { 'Number of tickets': 3 });
+  await deadline.waitForEnd();
   await player.expectSection('Your tickets', 'Verified You got a refund', '30 coins');
   await player.checkPage('draw-refunded');
   await player.page.goto('/wallet?list=tickets');

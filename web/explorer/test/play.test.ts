@@ -2,9 +2,15 @@
 
 import { describe, expect, test } from 'vitest';
 
-import { setUpBefore } from '../../sdk/test/support/timeliness.js';
 import { formatCoins } from '../src/text/format.js';
-import { DESKTOP, expectText, PHONE, registerSite, Visitor } from './support/browser.js';
+import {
+  createDeadline,
+  DESKTOP,
+  expectText,
+  PHONE,
+  registerSite,
+  Visitor,
+} from './support/browser.js';
 import { applyOperations, connectClient, createRecord, defineDraw } from './support/ledger.js';
 import {
   confirmTransaction,
@@ -14,9 +20,6 @@ import {
   getAddress,
   getConfirmation,
 } from './support/player.js';
-
-/** Covers the creation of a draw and the first load of its page. */
-const SHORT_DRAW_DURATION_MS = 15_000;
 
 const site = registerSite();
 
@@ -106,14 +109,15 @@ test('a creator cancels a draw, and the faucet tops up the same account', async 
 test('a draw that is still open after its close time offers no ticket', async () => {
   const player = await createPlayer(site);
   player.allowsFailedRequests = true;
-  await setUpBefore(SHORT_DRAW_DURATION_MS, async (closeTimeMs) => {
-    const { index } = await createRecord(site.devnet, 0, defineDraw({ closeTimeMs }));
-    await player.page.goto(`/draw/${index}`);
-    await player.expectSection('Buy tickets', '100 left');
-    // The page keeps the open record while the chain advances, as if the closing budget were used up.
-    await player.page.route(`**/v1/draws/${index}?*`, (route) => route.abort());
-    expect(Date.now()).toBeLessThan(closeTimeMs);
-  });
+  const deadline = createDeadline();
+  const closeTimeMs = BigInt(deadline.timeMs);
+  const { index } = await createRecord(site.devnet, 0, defineDraw({ closeTimeMs }));
+  await player.page.goto(`/draw/${index}`);
+  await player.expectSection('Buy tickets', '100 left');
+  // The page keeps the open record while the chain advances, as if the closing budget were used up.
+  await player.page.route(`**/v1/draws/${index}?*`, (route) => route.abort());
+  expect(Date.now()).toBeLessThan(closeTimeMs);
+  await deadline.waitForEnd();
   await player.expectContent('Ticket sales have ended');
   await player.expectSection('Terms', 'Status Open');
   expect(await player.getSection('Buy tickets').count()).toBe(0);

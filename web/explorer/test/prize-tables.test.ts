@@ -3,8 +3,8 @@
 import { buildPlay, type TableOutcome, Wallet } from '@dervanta/sdk';
 import { expect, test } from 'vitest';
 
-import { setUpBefore } from '../../sdk/test/support/timeliness.js';
 import {
+  createDeadline,
   DESKTOP,
   expectText,
   PHONE,
@@ -436,13 +436,13 @@ test('the supply that a series has reserved is shown, and offered to no mint or 
 
 test('an expired listing offers no purchase and shows no price', async () => {
   const player = await createPlayer(site);
-  await setUpBefore(12_000, async (endTimeMs) => {
-    await applyOperations(site.devnet, 40, [
-      { type: 'list_item', item: 40, asset: 0, price: 777n, expiryTimeMs: Number(endTimeMs) },
-    ]);
-    await player.page.goto('/item/40');
-    await player.expectContent('Buy for 777 coins');
-  });
+  const deadline = createDeadline();
+  await applyOperations(site.devnet, 40, [
+    { type: 'list_item', item: 40, asset: 0, price: 777n, expiryTimeMs: deadline.timeMs },
+  ]);
+  await player.page.goto('/item/40');
+  await player.expectContent('Buy for 777 coins');
+  await deadline.waitForEnd();
   await player.expectSection('Ownership', 'the listing has expired');
   expect(await player.getSection('Buy this item').count()).toBe(0);
   await player.page.goto('/address/40');

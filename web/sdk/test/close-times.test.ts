@@ -2,12 +2,10 @@
 
 import { expect, test } from 'vitest';
 import { CloseTimes } from '../src/transaction/close-times.js';
-import { describeDraw, startFixture } from './support/fixture.js';
+import { describeDraw, selectCloseTimeMs, startFixture } from './support/fixture.js';
 import { startProxy } from './support/proxy.js';
-import { repeatAfterPause, setUpBefore } from './support/timeliness.js';
 
-const { devnet, client, nodeUrl, seller, buyer, connectClient, createRecord } =
-  await startFixture();
+const { client, nodeUrl, seller, buyer, connectClient, createRecord } = await startFixture();
 const PURCHASE = { type: 'buy_tickets', draw: 1, ticketCount: 1, total: 10n } as const;
 
 test.each([
@@ -30,8 +28,8 @@ test.each([
   },
 );
 
-/** Returns a draw, and the expiry of a purchase that no node has received before `closeTimeMs`. */
-async function missDraw(closeTimeMs: bigint) {
+test('a timely purchase applies, and one that misses the close expires within a few blocks', async () => {
+  const closeTimeMs = selectCloseTimeMs();
   const draw = await createRecord(seller, { ...describeDraw(5), closeTimeMs });
   const purchase = { ...PURCHASE, draw };
   expect((await client.executeOperation(buyer, purchase)).status).toBe('applied');
@@ -45,22 +43,32 @@ async function missDraw(closeTimeMs: bigint) {
     () => new Response('', { status: 502 }),
   );
   const isolatedClient = await connectClient({ endpoints: [proxyUrl] });
+  const earlierHeader = await client.getHeader((await isolatedClient.getState()).height);
   const { transaction, status } = await isolatedClient.executeOperation(buyer, purchase, {
     timeoutMs: 1000,
   });
   expect(status).toBe('unknown');
-  return { draw, expiry: transaction.body.expiry, height: isolatedClient.highestHeight };
-}
+  const laterHeader = await client.getHeader(isolatedClient.highestHeight);
 
-test('a timely purchase applies, and one that misses the close expires within a few blocks', async () => {
-  // A gap above one round plus the tolerance starts a grace period, which delays the close.
-  await repeatAfterPause(devnet, 1500, async () => {
-    const { draw, expiry, height } = await setUpBefore(10_000, missDraw);
-    // At most 20 rounds until the close, 2 of tolerance, 20 of grace and 6 of margin, instead of 120.
-    expect(expiry).toBeLessThanOrEqual(height + 48);
-    const { statusHeight } = (await client.waitForDraw(draw)).value;
-    expect(expiry).toBeGreaterThan(statusHeight);
-  });
+  const { roundIntervalMs, networkDelayMs } = client.genesis.parameters;
+  const toleranceMs = 6 * networkDelayMs;
+  // The grace is 10 s, and the margin 3 to 6 blocks.
+  const estimateLastHeight = ({ height, timestampMs }: typeof earlierHeader) =>
+    height +
+    Math.ceil((Number(closeTimeMs) + toleranceMs + 10_000 - timestampMs) / roundIntervalMs);
+  expect(transaction.body.expiry).toBeLessThanOrEqual(estimateLastHeight(earlierHeader) + 6);
+  expect(transaction.body.expiry).toBeGreaterThanOrEqual(estimateLastHeight(laterHeader) + 3);
+
+  const { statusHeight } = (await client.waitForDraw(draw)).value;
+  // Each gap above one round plus the tolerance starts a grace period, and the expiry covers one.
+  let [gapCount, previousTimeMs] = [0, laterHeader.timestampMs];
+  for (let height = laterHeader.height + 1; height <= statusHeight; height++) {
+    const { timestampMs } = await client.getHeader(height);
+    if (timestampMs - previousTimeMs > roundIntervalMs + toleranceMs && timestampMs > closeTimeMs)
+      gapCount++;
+    previousTimeMs = timestampMs;
+  }
+  if (gapCount <= 1) expect(transaction.body.expiry).toBeGreaterThan(statusHeight);
 });
 
 test('consecutive salts give different expiries', () => {

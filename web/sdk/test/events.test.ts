@@ -5,7 +5,9 @@ import { beforeEach, expect, test, vi } from 'vitest';
 import type { ChainEvent } from '../src/index.js';
 import { collectElements, startFixture, TRANSFER } from './support/fixture.js';
 import { answerWithError, changeEvents, type ProxyHandler, startProxy } from './support/proxy.js';
-import { repeatAfterPause } from './support/timeliness.js';
+
+/** A correct node that stalls for longer is no longer synced. */
+const REQUEST_TIMEOUT_MS = 15_000;
 
 const { devnet, nodeUrl, client, seller, connectClient, applyOperation, settleDraw } =
   await startFixture();
@@ -72,19 +74,17 @@ test.each<[string, ProxyHandler, string]>([
     'invalid_response',
   ],
   ['only comments', changeEvents(() => ':\n\n'), 'transport'],
-  ['slow beacons', changeEvents((event) => sleep(2000, event)), 'transport'],
+  ['slow beacons', changeEvents((event) => sleep(0.4 * REQUEST_TIMEOUT_MS, event)), 'transport'],
   ['pruned', answerWithError(410, 'pruned'), 'pruned'],
 ])('fails over without a gap after %s', async (_name, handler, code) => {
-  // The stream also leaves the correct node if that stalls for the request timeout.
-  await repeatAfterPause(devnet, 5000, async () => {
-    const errorCodes: string[] = [];
-    const other = await connectClient({
-      endpoints: [await startProxy(nodeUrl, /events/, handler), nodeUrl],
-      onEndpointError: (_endpoint, error) => errorCodes.push(error.code),
-    });
-    const events = await collectElements(other.streamEvents({ after: 0 }), pastEvents.length);
-    expect([events, errorCodes]).toEqual([pastEvents, [code]]);
+  const errorCodes: string[] = [];
+  const other = await connectClient({
+    endpoints: [await startProxy(nodeUrl, /events/, handler), nodeUrl],
+    requestTimeoutMs: REQUEST_TIMEOUT_MS,
+    onEndpointError: (_endpoint, error) => errorCodes.push(error.code),
   });
+  const events = await collectElements(other.streamEvents({ after: 0 }), pastEvents.length);
+  expect([events, errorCodes]).toEqual([pastEvents, [code]]);
 });
 
 test('a new stream has a payment that is final before its first request is answered', async () => {

@@ -4,9 +4,14 @@ import { assert, expect, test } from 'vitest';
 import { type Client, verifyPlayerProof } from '../src/index.js';
 import { BEACON } from '../src/schema/chain.js';
 import { verifyBeaconByHeader } from '../src/verify/beacon.js';
-import { collectElements, describeDraw, startFixture, TRANSFER } from './support/fixture.js';
+import {
+  collectElements,
+  describeDraw,
+  selectCloseTimeMs,
+  startFixture,
+  TRANSFER,
+} from './support/fixture.js';
 import { answerWithError, changeField, type ProxyHandler, startProxy } from './support/proxy.js';
-import { setUpBefore } from './support/timeliness.js';
 
 const { client, nodeUrl, seller, buyer, connectClient, applyOperation, createRecord, runCli } =
   await startFixture();
@@ -59,14 +64,12 @@ test('omitted leaves hide no loss, and give no empty proof', async () => {
 
 test('an omitted leaf does not shrink a refund', async () => {
   const rules = [{ type: 'min_ticket_count', ticketCount: 100 } as const];
-  const draw = await setUpBefore(15_000, async (closeTimeMs) => {
-    const draw = await createRecord(seller, { ...describeDraw(100), closeTimeMs, rules });
-    const purchase = { type: 'buy_tickets', draw, ticketCount: 1 } as const;
-    const transactions = Array.from({ length: 70 }, () => client.signOperation(buyer, purchase));
-    const results = await client.sendTransactions(await Promise.all(transactions));
-    expect(results.filter(({ status }) => status !== 'applied')).toEqual([]);
-    return draw;
-  });
+  const closeTimeMs = selectCloseTimeMs();
+  const draw = await createRecord(seller, { ...describeDraw(100), closeTimeMs, rules });
+  const purchase = { type: 'buy_tickets', draw, ticketCount: 1 } as const;
+  const transactions = Array.from({ length: 70 }, () => client.signOperation(buyer, purchase));
+  const results = await client.sendTransactions(await Promise.all(transactions));
+  expect(results.filter(({ status }) => status !== 'applied')).toEqual([]);
   const { value } = await client.waitForDraw(draw);
   const other = await connectProxy(
     /ticket-proof/,

@@ -26,10 +26,10 @@ import {
   collectElements,
   describeCollection,
   describeDraw,
+  selectCloseTimeMs,
   startFixture,
 } from './support/fixture.js';
 import { startProxy } from './support/proxy.js';
-import { setUpBefore } from './support/timeliness.js';
 
 const NEVER_MS = 2 ** 52;
 const COMMISSION = { recipient: 3, sharePpm: 50_000 };
@@ -307,20 +307,18 @@ test('a listing pays its commission, and the best offer is that with the highest
 });
 
 test('with fixed odds, the unsold tickets return their prizes and win nothing', async () => {
-  const draw = await setUpBefore(15_000, async (closeTimeMs) => {
-    const draw = await createRecord(seller, {
-      ...describeDraw(3),
-      closeTimeMs,
-      prizes: [],
-      rules: [
-        { type: 'prize_tier', winnerCount: 3, amount: 50n, revenueSharePpm: 0 },
-        { type: 'asset', asset },
-        { type: 'fixed_odds' },
-      ],
-    });
-    await applyOperation(buyer, { type: 'buy_tickets', draw, ticketCount: 1, asset, total: 10n });
-    return draw;
+  const closeTimeMs = selectCloseTimeMs();
+  const draw = await createRecord(seller, {
+    ...describeDraw(3),
+    closeTimeMs,
+    prizes: [],
+    rules: [
+      { type: 'prize_tier', winnerCount: 3, amount: 50n, revenueSharePpm: 0 },
+      { type: 'asset', asset },
+      { type: 'fixed_odds' },
+    ],
   });
+  await applyOperation(buyer, { type: 'buy_tickets', draw, ticketCount: 1, asset, total: 10n });
   await client.waitForDraw(draw);
   const { winners } = await client.verifyDraw(draw);
   expect(winners.map(({ account }) => account).sort()).toEqual([

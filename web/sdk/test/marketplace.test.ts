@@ -6,11 +6,11 @@ import {
   collectElements,
   describeCollection,
   describeDraw,
+  selectCloseTimeMs,
   startFixture,
   TRANSFER,
 } from './support/fixture.js';
 import { changeField, type ProxyHandler, startProxy } from './support/proxy.js';
-import { setUpBefore } from './support/timeliness.js';
 
 const {
   devnet,
@@ -207,22 +207,21 @@ describe.concurrent('with correct nodes', () => {
   });
 
   test('proves the refund of a draw below its minimum', async () => {
-    const { id, draw } = await setUpBefore(12_000, async (closeTimeMs) => {
-      const { id, signer } = await createAccount(30n);
-      const result = await client.executeGroup([
-        {
-          signer: seller,
-          operation: {
-            ...describeDraw(9),
-            closeTimeMs,
-            rules: [{ type: 'min_ticket_count', ticketCount: 4 }],
-          },
+    const { id, signer } = await createAccount(30n);
+    const closeTimeMs = selectCloseTimeMs();
+    const result = await client.executeGroup([
+      {
+        signer: seller,
+        operation: {
+          ...describeDraw(9),
+          closeTimeMs,
+          rules: [{ type: 'min_ticket_count', ticketCount: 4 }],
         },
-        { signer, operation: { type: 'buy_tickets', draw: { createdBy: 0 }, ticketCount: 3 } },
-      ]);
-      assert(result.status === 'applied' && result.created.type === 'draw');
-      return { id, draw: result.created.id };
-    });
+      },
+      { signer, operation: { type: 'buy_tickets', draw: { createdBy: 0 }, ticketCount: 3 } },
+    ]);
+    assert(result.status === 'applied' && result.created.type === 'draw');
+    const draw = result.created.id;
     expect((await client.waitForDraw(draw)).value.status.type).toBe('refunded');
     expect(await client.verifyTickets(draw, id)).toMatchObject({
       result: 'refunded',

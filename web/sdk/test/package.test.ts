@@ -9,9 +9,8 @@ import { fileURLToPath } from 'node:url';
 import { promisify } from 'node:util';
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from 'vitest';
 import { formatTransaction } from '../src/index.js';
-import { describeDraw, startFixture } from './support/fixture.js';
+import { describeDraw, selectCloseTimeMs, startFixture } from './support/fixture.js';
 import { type ProxyHandler, startProxy } from './support/proxy.js';
-import { setUpBefore } from './support/timeliness.js';
 
 const PACKAGE_DIRECTORY = fileURLToPath(new URL('..', import.meta.url));
 const PLAYER_COUNT = 1000;
@@ -60,7 +59,9 @@ beforeAll(async () => {
   await runProgram('tar', '-xzf', archiveName, '--strip-components=1', '-C', sdkDirectory);
   await linkDependencies(sdkDirectory, 'dependencies');
   await linkDependencies(projectDirectory, 'devDependencies');
-  await runProgram(process.execPath, 'node_modules/typescript/bin/tsc');
+  await mkdir(join(projectDirectory, 'node_modules/.bin'));
+  await symlink('../typescript/bin/tsc', join(projectDirectory, 'node_modules/.bin/tsc'));
+  await runProgram('npm', 'run', 'build');
 }, 600_000);
 
 test('runs the draw example', async () => {
@@ -147,10 +148,8 @@ test(
   'finishes a season whose draws closed while the game was down',
   { timeout: 600_000 },
   async () => {
-    const { id, closeTimeMs } = await setUpBefore(10_000, async (closeTimeMs) => ({
-      id: await createRecord(seller, { ...describeDraw(PLAYER_COUNT), closeTimeMs }),
-      closeTimeMs,
-    }));
+    const closeTimeMs = selectCloseTimeMs();
+    const id = await createRecord(seller, { ...describeDraw(PLAYER_COUNT), closeTimeMs });
     const lateLottery = await client.signOperation(
       seller,
       { ...describeDraw(5), closeTimeMs },

@@ -2,9 +2,8 @@
 
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { type ExecuteOptions, type Operation, type Signer, Wallet } from '../src/index.js';
-import { describeDraw, startFixture, TRANSFER } from './support/fixture.js';
+import { describeDraw, selectCloseTimeMs, startFixture, TRANSFER } from './support/fixture.js';
 import { answerWithError, type ProxyHandler, startProxy } from './support/proxy.js';
-import { setUpBefore } from './support/timeliness.js';
 
 const {
   client,
@@ -57,7 +56,7 @@ test('a transaction that nodes refuse even after its expiry ends with a proof', 
 
 test('a first send predicts each refusal, and sends nothing', async () => {
   const [draw, { signer: emptySigner }] = await Promise.all([
-    setUpBefore(8000, (closeTimeMs) => createRecord(seller, { ...describeDraw(5), closeTimeMs })),
+    createRecord(seller, { ...describeDraw(5), closeTimeMs: selectCloseTimeMs() }),
     createAccount(0n),
   ]);
   await client.waitForDraw(draw);

@@ -14,10 +14,10 @@ import {
 import { SHORT_PERIOD_FLAGS } from './support/devnet.js';
 import { collectElements, startFixture, TRANSFER } from './support/fixture.js';
 import { answerWithError, changeField, startProxy } from './support/proxy.js';
-import { repeatAfterPause } from './support/timeliness.js';
 
+// Keys last 30 s, so a pause that leaves the nodes synced lets no root of trust expire.
 const { devnet, nodeUrl, client, seller, connectClient, applyOperation, settleDraw, runCli } =
-  await startFixture({ ...SHORT_PERIOD_FLAGS, 'recent-draw-bytes': 0 });
+  await startFixture({ ...SHORT_PERIOD_FLAGS, 'evidence-period': 100, 'recent-draw-bytes': 0 });
 const { chainId, genesis } = client;
 const { evidencePeriod, roundIntervalMs } = genesis.parameters;
 
@@ -32,16 +32,11 @@ function connectWithRoot(options: Partial<ClientOptions>) {
   return connectClient({ checkpointUrl: [], ...options });
 }
 
-/** A pause of the chain that takes much of the evidence period makes every root of trust expire. */
-function repeatAfterExpiry<T>(run: () => Promise<T>): Promise<T> {
-  return repeatAfterPause(devnet, (evidencePeriod * roundIntervalMs) / 2, run);
-}
-
 async function waitForBlocks(blockCount: number): Promise<void> {
   await collectElements(client.streamEvents({ topics: ['beacon'] }), blockCount);
 }
 
-await repeatAfterExpiry(() => waitForBlocks(3 * evidencePeriod));
+await waitForBlocks(3 * evidencePeriod);
 
 afterEach(() => void vi.useRealTimers().unstubAllEnvs());
 
@@ -131,30 +126,28 @@ test('replaces a stored checkpoint that the chain does not have', async () => {
   expect(parseCheckpoint(text).height).toBeLessThan(10 ** 6);
 });
 
-describe.concurrent('for longer than the evidence period', () => {
-  test('successive clients renew the stored checkpoint, which the CLI shares', () =>
-    repeatAfterExpiry(async () => {
-      process.env.XDG_STATE_HOME = devnet.directory;
-      await (await connectClient({ checkpointStore: undefined })).getState();
-      for (let visitIndex = 0; visitIndex < 6; visitIndex++) {
-        await waitForBlocks(evidencePeriod / 5);
-        const checkpoint = await (
-          await connectWithRoot({ checkpointStore: undefined })
-        ).exportCheckpoint();
-        const path = join(devnet.directory, 'dervanta/checkpoints', chainId);
-        expect(parseCheckpoint(await readFile(path, 'utf8'))).toEqual(checkpoint);
-      }
-    }));
+describe.concurrent('for longer than the evidence period', { timeout: 300_000 }, () => {
+  test('successive clients renew the stored checkpoint, which the CLI shares', async () => {
+    process.env.XDG_STATE_HOME = devnet.directory;
+    await (await connectClient({ checkpointStore: undefined })).getState();
+    for (let visitIndex = 0; visitIndex < 6; visitIndex++) {
+      await waitForBlocks(evidencePeriod / 5);
+      const checkpoint = await (
+        await connectWithRoot({ checkpointStore: undefined })
+      ).exportCheckpoint();
+      const path = join(devnet.directory, 'dervanta/checkpoints', chainId);
+      expect(parseCheckpoint(await readFile(path, 'utf8'))).toEqual(checkpoint);
+    }
+  });
 
-  test('a stream renews its keys', () =>
-    repeatAfterExpiry(async () => {
-      const checkpoint = await runCli('checkpoint', '--json');
-      const newClient = await connectWithRoot({ checkpoint });
-      await collectElements(newClient.streamEvents({ topics: ['beacon'] }), evidencePeriod + 10);
-      expect(newClient.highestHeight).toBeGreaterThan(
-        parseCheckpoint(checkpoint).height + evidencePeriod,
-      );
-    }));
+  test('a stream renews its keys', async () => {
+    const checkpoint = await runCli('checkpoint', '--json');
+    const newClient = await connectWithRoot({ checkpoint });
+    await collectElements(newClient.streamEvents({ topics: ['beacon'] }), evidencePeriod + 10);
+    expect(newClient.highestHeight).toBeGreaterThan(
+      parseCheckpoint(checkpoint).height + evidencePeriod,
+    );
+  });
 });
 
 test('ends a stream with expired keys although another node is unreachable', async () => {

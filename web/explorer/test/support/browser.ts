@@ -3,6 +3,7 @@
 import { existsSync } from 'node:fs';
 import { readFile } from 'node:fs/promises';
 import { delimiter, join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { fileURLToPath } from 'node:url';
 
 import axe from 'axe-core';
@@ -227,6 +228,12 @@ export async function expectText(locator: Locator, ...texts: (string | RegExp)[]
   const readText = async () => (await locator.allInnerTexts()).join(' ').replace(/\s+/g, ' ');
   for (const text of texts)
     await expect.poll(readText, { timeout: ACTION_TIMEOUT_MS }).toMatch(text);
+}
+
+/** Returns a time before which a page can load and send one transaction, and a wait for that time. */
+export function createDeadline() {
+  const timeMs = Date.now() + ACTION_TIMEOUT_MS;
+  return { timeMs, waitForEnd: () => sleep(Math.max(timeMs - Date.now(), 0)) };
 }
 
 /** Answers `route` with the node's response, whose body `modify` replaces unless it is an error. */

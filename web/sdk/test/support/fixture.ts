@@ -17,6 +17,14 @@ import { BINARY_PATH, type Devnet, startDevnet } from './devnet.js';
 
 export const TRANSFER = { type: 'transfer', recipient: 2, amount: 5n } satisfies Operation;
 
+/** Time for a short draw's set-up. It equals the default `readTimeoutMs`, on which every test relies. */
+const SHORT_DRAW_DURATION_MS = 30_000;
+
+/** Returns the close time of a draw whose close a test waits for. */
+export function selectCloseTimeMs(): bigint {
+  return BigInt(Date.now() + SHORT_DRAW_DURATION_MS);
+}
+
 /** Returns the operation that opens a draw of `ticketCap` tickets with one prize in coins. */
 export function describeDraw(ticketCap: number) {
   return {
