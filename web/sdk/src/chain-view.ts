@@ -34,12 +34,6 @@ export interface FreshnessOptions {
 /** Query parameters of a read of current state. */
 export type ReadQuery = { min_height: number; allow_stale: boolean };
 
-/** A timestamp that is unconfirmed and in the future may have fallen since. */
-function hasDoubtfulTimestamp(state: CertifiedState): boolean {
-  const maxTimeMs = Math.max(getConfirmedTimeMs(state), Date.now() + CLOCK_SKEW_MS);
-  return state.certificate.statement.timestampMs > maxTimeMs;
-}
-
 /** Verifies what nodes send, and fetches from the sender any group keys that this needs. */
 export class ChainView {
   readonly ancestorIds = new AncestorIds();
@@ -49,6 +43,8 @@ export class ChainView {
   #highestState: CertifiedState | undefined;
   /** Value of `performance.now()` when `#highestState` was first verified. */
   #arrivalTimeMs = 0;
+  /** The last confirmed timestamp of `#highestState`, less its arrival time. It corrects a slow clock. */
+  #confirmedOffsetMs = -Infinity;
   #prefetchVerification: Promise<void> | undefined;
 
   constructor(
@@ -88,9 +84,17 @@ export class ChainView {
 
   /** Returns the age of the verified `state`. Its confirmed time replaces a doubtful timestamp. */
   getAgeMs(state: CertifiedState): number {
-    if (!hasDoubtfulTimestamp(state)) return this.nowMs - state.certificate.statement.timestampMs;
+    if (!this.#hasDoubtfulTimestamp(state))
+      return this.nowMs - state.certificate.statement.timestampMs;
     const confirmedTimeMs = this.highestBlock?.confirmedTimeMs ?? -Infinity;
     return this.#estimateNowMs(confirmedTimeMs) - getConfirmedTimeMs(state);
+  }
+
+  /** A timestamp that is unconfirmed and in the future may have fallen since. */
+  #hasDoubtfulTimestamp(state: CertifiedState): boolean {
+    const nowMs = Math.max(Date.now(), this.#confirmedOffsetMs + performance.now());
+    const maxTimeMs = Math.max(getConfirmedTimeMs(state), nowMs + CLOCK_SKEW_MS);
+    return state.certificate.statement.timestampMs > maxTimeMs;
   }
 
   #estimateNowMs(highestTimeMs: number): number {
@@ -139,6 +143,8 @@ export class ChainView {
     node.recordHeight(statement.height);
     if (statement.height > (this.highestStatement?.height ?? -1)) {
       [this.#highestState, this.#arrivalTimeMs] = [structuredClone(state), performance.now()];
+      if (statement.timestampMs === getConfirmedTimeMs(state))
+        this.#confirmedOffsetMs = statement.timestampMs - this.#arrivalTimeMs;
     }
   }
 
@@ -157,14 +163,15 @@ export class ChainView {
     }
     const ageMs = this.getAgeMs(state);
     if (ageMs > this.#maxStateAgeMs && !query.allow_stale) {
-      const message = `the state at height ${height} is ${ageMs} ms old by the local clock, and maxStateAgeMs is ${this.#maxStateAgeMs}; the node is behind, or the local clock is ahead`;
+      const clockError = this.#hasDoubtfulTimestamp(state) ? 'slow' : 'ahead';
+      const message = `the state at height ${height} is ${ageMs} ms old by the local clock, and maxStateAgeMs is ${this.#maxStateAgeMs}; the node is behind, or the local clock is ${clockError}`;
       throw new VerificationError('stale_state', message);
     }
   }
 
   #isRecent(state: CertifiedState, maxAgeMs = Infinity): boolean {
     const { height, timestampMs } = state.certificate.statement;
-    if (hasDoubtfulTimestamp(state)) return false;
+    if (this.#hasDoubtfulTimestamp(state)) return false;
     return (
       height >= this.#minHeight && this.nowMs - timestampMs <= Math.min(this.syncedAgeMs, maxAgeMs)
     );

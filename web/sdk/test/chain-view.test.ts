@@ -54,3 +54,25 @@ test.each([
   );
   expect(verdict).toBe(expected);
 });
+
+/** Reads a state after a pause of 30 minutes with a clock that is a minute slow. */
+async function readAfterPause(view: ChainView): Promise<void> {
+  const { state } = createCase(60_000, 1_800_000);
+  state.certificate.statement.height++;
+  await view.acceptCurrentState(node, state, view.getReadQuery(), signal);
+}
+
+test('a state from before a pause corrects a slow clock after it, and admits no later step', async () => {
+  const { view, state } = createCase(60_000, 0);
+  await view.acceptState(node, state, signal);
+  await expect(readAfterPause(view)).resolves.toBeUndefined();
+  const { state: steppedState } = createCase(600_000, 1_800_000);
+  steppedState.certificate.statement.height += 2;
+  await expect(
+    view.acceptCurrentState(node, steppedState, view.getReadQuery(), signal),
+  ).rejects.toThrow('the local clock is slow');
+});
+
+test.fails('known_issue_new_client_with_a_slow_clock_fails_after_a_pause', async () => {
+  await expect(readAfterPause(createCase(0, 0).view)).resolves.toBeUndefined();
+});

@@ -1,7 +1,7 @@
 //! The verifying client: its connection, its view of the chain, and signing.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use dervanta_types::api::ReadOptions;
 use dervanta_types::clock::get_unix_time_ms;
@@ -55,6 +55,8 @@ pub struct Client {
     pub(crate) signing_mutex: Arc<tokio::sync::Mutex<()>>,
     pub(crate) own_listings: Arc<Mutex<OwnListings>>,
     pub(crate) known_tables: Arc<Mutex<KnownTables>>,
+    /// The last confirmed timestamp of `highest_state`, and its arrival. It corrects a slow clock.
+    confirmed_timestamp: Arc<Mutex<Option<(u64, Instant)>>>,
     height_store: Option<Arc<HeightStore>>,
     pub(crate) beacon_reads: Arc<HeightCache<VerifiedBeacon>>,
     pub(crate) beacon_waits: Arc<HeightCache<VerifiedBeacon>>,
@@ -104,6 +106,7 @@ impl Client {
                 signing_mutex: Arc::default(),
                 own_listings: Arc::default(),
                 known_tables: Arc::default(),
+                confirmed_timestamp: Arc::default(),
                 height_store,
                 beacon_reads: Arc::default(),
                 beacon_waits: Arc::default(),
@@ -166,8 +169,8 @@ impl Client {
             parameters.round_interval_ms.saturating_mul(parameters.get_default_expiry_distance()),
         ));
         let max_age = self.get_max_tip_age().min(validity / MIN_VALIDITY_TO_AGE_RATIO);
-        let known_state = self.highest_state.lock().filter(|state| !may_have_fallen(state));
-        let state = match known_state.filter(|state| compute_age(state) <= max_age) {
+        let known_state = self.highest_state.lock().filter(|state| !self.may_have_fallen(state));
+        let state = match known_state.filter(|state| self.compute_age(state) <= max_age) {
             Some(state) => state,
             None => self.get_state().await?.value,
         };
@@ -231,6 +234,10 @@ impl Client {
         if highest_state.as_ref().is_none_or(|highest| highest.get_height() < state.get_height()) {
             *highest_state = Some(state);
             drop(highest_state);
+            let time_ms = state.get_confirmed_time_ms();
+            if time_ms == state.get_statement().timestamp_ms {
+                *self.confirmed_timestamp.lock() = Some((time_ms, Instant::now()));
+            }
             if let Some(store) = &self.height_store {
                 store.store_height(state.get_statement(), state.get_confirmed_time_ms());
             }
@@ -257,27 +264,29 @@ impl Client {
             return Err(VerificationError::HeightBelowMinimum { height, min_height }.into());
         }
         let max_age = self.get_max_state_age();
-        let age = compute_age(&state);
+        let age = self.compute_age(&state);
         if age > max_age && !options.allow_stale {
             let (age_ms, max_age_ms) = (age.as_millis() as u64, max_age.as_millis() as u64);
             return Err(VerificationError::StaleState { height, age_ms, max_age_ms }.into());
         }
         Ok(state)
     }
-}
 
-/// Returns whether the timestamp of `state` is unconfirmed and in the future, so it shows no age.
-fn may_have_fallen(state: &VerifiedState) -> bool {
-    let max_time_ms = get_unix_time_ms() + CLOCK_SKEW.as_millis() as u64;
-    state.get_statement().timestamp_ms > max_time_ms.max(state.get_confirmed_time_ms())
-}
+    /// Returns whether the timestamp of `state` is unconfirmed and in the future, so it shows no age.
+    fn may_have_fallen(&self, state: &VerifiedState) -> bool {
+        let proven_time_ms = (self.confirmed_timestamp.lock())
+            .map_or(0, |(time_ms, instant)| time_ms + instant.elapsed().as_millis() as u64);
+        let max_time_ms = get_unix_time_ms().max(proven_time_ms) + CLOCK_SKEW.as_millis() as u64;
+        state.get_statement().timestamp_ms > max_time_ms.max(state.get_confirmed_time_ms())
+    }
 
-/// A timestamp in the future may have been corrected since, so the confirmed time replaces it.
-fn compute_age(state: &VerifiedState) -> Duration {
-    let time_ms = if may_have_fallen(state) {
-        state.get_confirmed_time_ms()
-    } else {
-        state.get_statement().timestamp_ms
-    };
-    Duration::from_millis(get_unix_time_ms().saturating_sub(time_ms))
+    /// A timestamp in the future may have been corrected since, so the confirmed time replaces it.
+    fn compute_age(&self, state: &VerifiedState) -> Duration {
+        let time_ms = if self.may_have_fallen(state) {
+            state.get_confirmed_time_ms()
+        } else {
+            state.get_statement().timestamp_ms
+        };
+        Duration::from_millis(get_unix_time_ms().saturating_sub(time_ms))
+    }
 }

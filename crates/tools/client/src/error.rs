@@ -18,7 +18,8 @@ pub enum VerificationError {
     HeightBelowMinimum { height: Height, min_height: Height },
     #[error(
         "the state at height {height} is {age_ms} ms old by the local clock, and max_state_age is \
-         {max_age_ms} ms; either the local clock is ahead, or the node serves old state"
+         {max_age_ms} ms; either the local clock is ahead, or it is over 10 s slow after a pause \
+         of the chain, or the node serves old state"
     )]
     StaleState { height: Height, age_ms: u64, max_age_ms: u64 },
     #[error(
