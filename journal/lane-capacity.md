@@ -36,6 +36,7 @@ These are simulated in the lanes' test network, with 24 nodes whose median can p
 - **Cutting to the throughput after two overdue heights.** Faulty proposers then got 12% of a steady load refused.
 - **Waiting for overdue heights when the producers are fast.** They had published 100 s of work by then. Omitted batches show it one height earlier.
 - **Brakes at each producer alone.** The two fastest of eight took over the load of the others, and published 20 s of work within one height. A producer now stays near the load of the lanes that have a backlog.
+- **Evidence that one liar could make.** Reading the landed change showed two ways: a late timestamp made a complete block look as if it omitted old batches, and one withheld batch looked like a slow downlink. The first now counts from the round's end, and the second needs most lanes.
 - **Growth for each height.** With short rounds, the capacity doubled before an excess could show.
 
 ## Real processes

@@ -31,6 +31,7 @@ With paused producers and nodes that are 70% busy, the simulated p99 to the seal
 - **Ending the regional preference only while blocks are slow,** as an earlier prototype did. With timely blocks and starved nodes, blocks still held 1.10 entries for each receipt.
 - **Counting every timeout toward the three failed attempts.** Entries that had waited through an overload opened standby terms after it.
 - **Retrying at another lane while the first is full.** The entry was usually still queued there. That cost 3% of the goodput in `keeps_goodput_when_the_uplinks_are_the_bottleneck`, which failed.
+- **Coverage by every unverified batch.** Reading the landed change showed that one invalid batch after another would keep an entry out of the lanes. Only the first now counts.
 - **An unreleased test with muted producers** required at most 1.10 copies. This fix lowers its figure from 2.34 to 1.28, and the test is not kept. Most of the remainder is what the muted producers published before any node could know of their silence.
 
 ## Cost

@@ -53,13 +53,16 @@ pub(crate) struct Usage {
 struct BusyDurations {
     computation: Duration,
     upload: Duration,
-    /// The longest wait for batches that a proposal named, and that then arrived.
-    download: Duration,
+    /// For each scheduled lane, the longest wait for batches that a proposal named, and that then arrived.
+    downloads: [Duration; LANE_COUNT],
 }
 
 impl BusyDurations {
     fn get_longest(&self) -> Duration {
-        self.computation.max(self.upload).max(self.download)
+        // A faulty producer can delay its own batches, so the wait must affect most lanes.
+        let mut downloads = self.downloads;
+        downloads.sort_unstable();
+        self.computation.max(self.upload).max(downloads[LANE_COUNT / 2 - 1])
     }
 }
 
@@ -87,14 +90,16 @@ impl Capacity {
         self.busy_durations.upload += (now - time) * u32::from(previous_usage.is_uploading);
     }
 
-    /// Records that the batches of a proposal's segment have arrived `duration` after the proposal.
-    pub fn record_download(&mut self, duration: Duration) {
-        self.busy_durations.download = self.busy_durations.download.max(duration);
+    /// Records that the batches of a proposal's `segment` have arrived `duration` after the proposal.
+    pub fn record_download(&mut self, segment: &LaneSegment, duration: Duration) {
+        if let Some(longest) = self.busy_durations.downloads.get_mut(segment.term.lane as usize) {
+            *longest = duration.max(*longest);
+        }
     }
 
     /// Adjusts the rate after the execution of a block with `segments`. `chain_duration` is the longer
     /// of the block's age and the time between its timestamp and its parent's. If the block
-    /// `omits_old_batches`, its group was busy, whatever the node was.
+    /// `omits_old_batches`, its group is behind, even if the node is not.
     pub fn record_block(
         &mut self,
         limits: &Limits,
@@ -106,10 +111,7 @@ impl Capacity {
         self.record_usage(now, self.usage.0);
         let busy_duration = std::mem::take(&mut self.busy_durations).get_longest();
         let Some(elapsed) = self.start_time.replace(now).map(|time| now - time) else { return };
-        let busy_fraction = match omits_old_batches {
-            true => 1.0,
-            false => busy_duration.div_duration_f64(elapsed.max(limits.round_interval)),
-        };
+        let busy_fraction = busy_duration.div_duration_f64(elapsed.max(limits.round_interval));
         // A larger block delays its own execution even if it ends within the round, and a timestamp
         // can be wrong. So neither duration suffices.
         let (duration, is_busy) = (elapsed.min(chain_duration), busy_fraction > MIN_BUSY_FRACTION);
@@ -117,6 +119,7 @@ impl Capacity {
         let lane_time = limits.compute_lane_time(compute_lane_weight(segments));
         let throughput = lane_time.div_duration_f64(duration.max(limits.round_interval));
         self.samples.truncate(SAMPLE_COUNT - 1);
+        let busy_fraction = if omits_old_batches { 1.0 } else { busy_fraction };
         self.samples.push_front(Sample { throughput, busy_fraction, is_overdue });
 
         let is_slow = duration > limits.slow_height_duration;
@@ -124,7 +127,7 @@ impl Capacity {
         let get_idle_limit = |factor: f64| (factor * self.get_throughput()).max(MIN_IDLE_FRACTION);
         let (fraction, is_measured) = match (is_slow, is_busy, overdue_count) {
             (true, true, _) => (self.fraction.min(DECREASE_FACTOR * self.get_throughput()), true),
-            (true, false, SAMPLE_COUNT) => {
+            (true, false, _) if omits_old_batches || overdue_count == SAMPLE_COUNT => {
                 (self.fraction.min(get_idle_limit(DECREASE_FACTOR)), true)
             }
             (true, false, 2) => {

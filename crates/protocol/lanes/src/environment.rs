@@ -60,7 +60,7 @@ pub(crate) struct Environment {
     /// Time between the reports of the previous tip and of `tip`.
     pub parent_duration: Duration,
     /// Timestamp of the previous tip.
-    parent_timestamp_ms: u64,
+    pub parent_timestamp_ms: u64,
     /// When the node got the ticket of each standby term.
     pub ticket_times: BTreeMap<TermId, Duration>,
     /// By epoch. It outlives the tip, since a ticket can arrive after its epoch has ended.

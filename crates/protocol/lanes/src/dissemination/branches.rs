@@ -85,7 +85,7 @@ impl Dissemination {
                 Trace::Complete(ids) => {
                     ids.into_iter().for_each(|id| log.queue_report(id));
                     if let Some(start_time) = fetch.start_time {
-                        env.capacity.record_download(env.get_time() - start_time);
+                        env.capacity.record_download(&segment, env.get_time() - start_time);
                     }
                 }
                 Trace::Invalid => {}

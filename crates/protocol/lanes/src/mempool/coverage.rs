@@ -169,16 +169,18 @@ impl Coverage {
         progress.end_offset += weight as u64;
         progress.batches.push_back((sequence, key));
         let (check_height, end_offset) = (progress.check_height, progress.end_offset);
-        let (ids, mut duplicate_count) = (list_current_ids(env, batch), 0);
+        let ids = list_current_ids(env, batch);
+        let (mut covered_count, mut duplicate_count) = (ids.len(), 0);
         for prefix in ids.iter().map(get_prefix) {
-            if let Some(first_key) = self.batch_keys.insert(prefix, key)
-                && (first_key == key || self.is_reliable(env, first_key))
-            {
+            let Some(first_key) = self.batch_keys.insert(prefix, key) else { continue };
+            let is_duplicate = first_key == key || self.is_reliable(env, first_key);
+            // One invalid batch after another would otherwise keep the entry out of the lanes.
+            if is_duplicate || self.locations[&first_key].unverified.is_some() {
                 self.batch_keys.insert(prefix, first_key);
-                duplicate_count += 1;
+                covered_count -= 1;
+                duplicate_count += usize::from(is_duplicate);
             }
         }
-        let covered_count = ids.len() - duplicate_count;
         let unverified = Some(Unverified { check_height, covered_count });
         let (height, arrival_time) = (env.tip.height, env.get_time());
         self.locations
@@ -312,10 +314,13 @@ impl Coverage {
         self.batch_keys.shrink_to(entry_count);
     }
 
-    /// Returns whether most lanes have a batch that arrived well before the tip's block was proposed, and
-    /// is not final. The group has then not verified it in time, or it would have chosen another block.
+    /// Returns whether most lanes have a batch that is not final, although it arrived so early that every
+    /// complete proposal would hold it. The group has then not verified it in time.
     pub fn does_tip_omit_old_batches(&self, env: &Environment) -> bool {
-        let min_age = env.clock.get_time_since(env.tip.timestamp_ms)
+        // A faulty proposer can delay its timestamp, but not the end of the round.
+        let round_end_ms =
+            env.parent_timestamp_ms.saturating_add(env.tip.parameters.round_interval_ms);
+        let min_age = env.clock.get_time_since(round_end_ms.min(env.tip.timestamp_ms))
             + (INCLUSION_DELAY_COUNT + 1) * env.limits.delay;
         let is_old =
             |&(_, key): &(u32, u32)| env.get_time() - self.locations[&key].arrival_time > min_age;

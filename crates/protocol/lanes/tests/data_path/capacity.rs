@@ -1,11 +1,14 @@
 //! The lanes take only what a quorum can process, and all that it can.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_types::ValidatorId;
+use dervanta_lanes::Topology;
+use dervanta_types::{Region, ValidatorId};
 
 use crate::clients::{Clients, SHORT_ROUND};
-use crate::network::{ROUND_INTERVAL, SECOND};
+use crate::network::{Network, ROUND_INTERVAL, SECOND};
+use crate::node::create_entry;
 
 /// The entries that the median node verifies and executes in a second. The lanes carry 12 times as many.
 const CAPACITY: u32 = 400;
@@ -169,4 +172,33 @@ fn paused_producers_cause_no_backlog_on_busy_nodes_with_short_rounds() {
 #[test]
 fn paused_producers_cause_no_backlog_on_busy_nodes_with_long_rounds() {
     check_paused_producers(ROUND_INTERVAL, 11 * SECOND);
+}
+
+/// Without successes, every node has a share of one lane: 262 bytes of a round, and 52 of each second.
+#[test]
+fn backlogs_and_retries_of_10000_validators_together_fit_one_lane() {
+    let mut network = Network::start(8);
+    network.is_paused = true;
+    let members = (0..10_000).map(|id| (ValidatorId(id), Region((id % 8) as u8)));
+    network.topology = Arc::new(Topology::new(members.collect()));
+    let id = ValidatorId(9999);
+    network.start_node(id);
+    (0..8).for_each(|peer| network.connect_nodes(id, ValidatorId(peer)));
+    network.nodes.iter_mut().for_each(|(&other, node)| node.is_silent = other != id);
+    for _ in 0..3000 {
+        network.submit_entry(id, 1, 2000);
+    }
+    network.run_for(10 * SECOND);
+
+    let node = network.nodes.get_mut(&id).unwrap();
+    let admitted_count = (2..100).filter(|&sender| {
+        let mut limit = node.admission_limit.clone().unwrap();
+        limit.restrict_to_retries();
+        let entry = create_entry(sender, 0, 80);
+        limit.charge_transaction(&entry.clone().into_transaction().unwrap())
+            && node.charge_entry(&entry)
+    });
+    assert!((1..=4).contains(&admitted_count.count()));
+    network.run_for(100 * SECOND);
+    assert!((1..20_000).contains(&network.forwarded_bytes), "{} bytes", network.forwarded_bytes);
 }

@@ -332,3 +332,41 @@ fn takes_a_batch_that_omits_its_surcharge_only_in_a_term_of_an_earlier_version()
         assert_eq!(network.nodes[&node].batches.contains_key(&id), is_accepted, "{surcharge}");
     }
 }
+
+/// A batch covers its entries before its verification. These can never be verified.
+#[test]
+fn repeated_unverifiable_batches_delay_an_entry_only_once() {
+    for has_forgery in [true, false] {
+        let mut network = Network::start(20);
+        network.is_paused = true;
+        let (entry, nodes) = (create_entry(1, 0, 80), network.list_non_producers());
+        let mut previous_id = LaneBatchId::ZERO;
+        let id = TermId::from_standby_producer(nodes[1], network.height);
+        let term = Term::create_standby(&network.parameters, id).unwrap();
+        let segment = LaneSegment::from_batches(&sign_chain(&term, 2, 1, 80)).unwrap();
+        for node in (0..20).map(ValidatorId) {
+            let (segments, holders) = (vec![segment], Vec::new());
+            network.send_request(
+                node,
+                LaneRequest::FetchSegments { segments, holders, is_chosen: false },
+            );
+        }
+        for sequence in 0..24 {
+            let entries = [entry.clone()].into_iter().chain(has_forgery.then(create_forged_entry));
+            let mut batch =
+                LaneBatch::clone(&sign_batch(&term, sequence, previous_id, entries.collect()));
+            batch.header.check_height = Height(if has_forgery { 1 } else { 99 });
+            previous_id = batch.header.compute_id();
+            batch.signature = IdentityKeys(term.producer)
+                .sign_payload(LANE_BATCH_NAMESPACE, &previous_id.compute_payload(&CHAIN_ID));
+            let batch = Arc::new(batch);
+            (0..20).for_each(|node| push_batches(&mut network, &term, ValidatorId(node), [&batch]));
+            if sequence == 0 {
+                network.submit_created_entry(nodes[0], entry.clone());
+            }
+            network.run_for(SECOND * 101 / 700);
+        }
+        let mut batches = network.nodes[&nodes[0]].batches.values();
+        assert!(batches.any(|(_, batch)| batch.payload.iter_entries().any(|held| held == entry)));
+    }
+}

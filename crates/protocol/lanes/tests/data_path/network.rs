@@ -564,7 +564,8 @@ impl Network {
                     .into_iter()
                     .for_each(|recipient| self.send_message(id, recipient, &message));
             }
-            Action::SetLinks(peers) => {
+            Action::SetLinks(mut peers) => {
+                peers.retain(|peer| self.nodes.contains_key(peer));
                 peers.into_iter().for_each(|peer| self.connect_nodes(id, peer))
             }
             Action::BanPeer { peer, .. } => _ = node.banned_peers.insert(peer),

@@ -1,12 +1,14 @@
 //! Standby terms open only while they are needed, and faulty validators cannot multiply them.
 
+use std::collections::BTreeSet;
+
 use dervanta_lanes::{Content, LaneKeys};
 use dervanta_test_keys::IdentityKeys;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
 use crate::network::{Network, ROUND_INTERVAL, SECOND, get_epoch_randomness};
-use crate::node::CHAIN_ID;
+use crate::node::{CHAIN_ID, sign_chain};
 
 /// Returns the ticket that `signer` signs for the standby term of `producer` from `height`.
 fn sign_ticket(signer: u32, producer: u32, height: u64, epoch: u64) -> Content {
@@ -90,4 +92,46 @@ fn bans_a_peer_that_sends_a_forged_ticket() {
     network.run_for(SECOND);
     assert_eq!(network.nodes[&node].banned_peers, [peer].into());
     assert_eq!(list_standby_terms(&network, node), []);
+}
+
+#[test]
+fn opens_no_standby_term_while_half_of_the_lanes_work() {
+    let mut network = Network::start(32);
+    for term in &network.schedule.get_terms()[..LANE_COUNT / 2] {
+        network.nodes.get_mut(&term.producer).unwrap().is_silent = true;
+    }
+    let ids = network.offer_load(50, 80, 2 * ROUND_INTERVAL);
+    network.run_for(2 * ROUND_INTERVAL);
+    assert_eq!((network.standby_terms.len(), network.latencies.len()), (0, ids.len()));
+}
+
+/// Each faulty validator reveals every ticket that qualifies, and publishes a batch in its term.
+#[test]
+fn liars_open_only_their_own_share_of_standby_terms() {
+    const HEIGHT_COUNT: usize = 8;
+    let mut network = Network::start(60);
+    let liars = network.list_non_producers()[..18].to_vec();
+    let mut term_ids = BTreeSet::new();
+    for _ in 0..HEIGHT_COUNT {
+        let height = network.height;
+        for _ in 0..5 {
+            for &liar in &liars {
+                let id = TermId::from_standby_producer(liar, height);
+                let term = Term::create_standby(&network.parameters, id).unwrap();
+                for peer in network.topology.list_mesh_peers(liar) {
+                    network.inject_message(liar, peer, sign_ticket(liar.0, liar.0, height.0, 0));
+                    network.inject_message(
+                        liar,
+                        peer,
+                        Content::Push(sign_chain(&term, 1, 1, 80).remove(0)),
+                    );
+                }
+            }
+            network.offer_load(20, 80, SECOND);
+            term_ids.extend(list_standby_terms(&network, liars[0]));
+        }
+    }
+    assert_eq!(network.standby_terms, []);
+    // 30% of the 16 tickets of a height are 4.8.
+    assert!((HEIGHT_COUNT..7 * HEIGHT_COUNT).contains(&term_ids.len()), "{} terms", term_ids.len());
 }
