@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{Semaphore, SetOnce, watch};
 
-use crate::response_budget::attach_permit;
+use crate::charged_bytes::attach_permit;
 use crate::{Access, Backend, ReadResult};
 
 /// A page ends with the draw event that brings its events and winners to this total. It is then at

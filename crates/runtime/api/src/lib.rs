@@ -5,6 +5,7 @@
 
 mod backend;
 mod blocking_pools;
+mod charged_bytes;
 mod client_usage;
 mod compression;
 mod context;

@@ -1,27 +1,17 @@
 //! Charges a response's bytes to its client until the kernel has taken them.
 
-use axum::body::{Bytes, HttpBody};
+use axum::body::HttpBody;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use dervanta_types::api::ErrorCode;
 
+use crate::charged_bytes::charge_bytes;
 use crate::context::ContextState;
 use crate::error::HttpResult;
 use crate::limits::UNCHARGED_BYTES;
-use crate::quota::{Connection, QuotaError, Resource};
+use crate::quota::{Connection, Resource};
 use crate::response_pacer::HasEffect;
-
-struct ChargedBytes<P> {
-    bytes: Bytes,
-    _permit: P,
-}
-
-impl<P> AsRef<[u8]> for ChargedBytes<P> {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
 
 /// Replaces a response that exceeds the budget with a 429. An event stream charges its own pages.
 pub(crate) async fn charge_response(
@@ -48,15 +38,4 @@ pub(crate) async fn charge_response(
         }
         Err(error) => Err(context.report_overload(&error)),
     }
-}
-
-pub(crate) fn charge_bytes(bytes: Bytes, resource: Resource) -> Result<Bytes, QuotaError> {
-    let charged_bytes = bytes.len().saturating_sub(UNCHARGED_BYTES);
-    let permit = Connection::get_current().reserve_units(resource, charged_bytes)?;
-    Ok(attach_permit(bytes, permit))
-}
-
-/// Returns `bytes`, whose last reference then drops `permit`.
-pub(crate) fn attach_permit(bytes: Bytes, permit: impl Send + 'static) -> Bytes {
-    Bytes::from_owner(ChargedBytes { bytes, _permit: permit })
 }

@@ -10,11 +10,11 @@ use tokio::time::{Instant, timeout_at};
 
 use super::accounts::AccountSource;
 use crate::Backend;
+use crate::charged_bytes::charge_bytes;
 use crate::context::Context;
 use crate::error::HttpResult;
 use crate::event_source::{Page, read_page};
 use crate::quota::{Permit, Resource};
-use crate::response_budget::charge_bytes;
 
 /// Time for which a browser waits before it reconnects.
 const RECONNECTION_DELAY_MS: u64 = 1000;
