@@ -18,6 +18,10 @@ A resubmission still reads the results, in the same queue. Answering `pending` w
 
 `large_results_are_loaded_in_a_queue_of_their_own_and_outlive_blocks`, and the tests in `record_cache.rs`.
 
+Four validators on 12 idle cores got 60,000 tx/s for 40 s, three times with each commit. About 70 s after the rush, `ff5317c1` had 362 to 372 threads and 1,580 to 2,684 MiB in each node, and `2b43edb4` had 30 to 44 and 385 to 551 MiB. The latter also has other changes to the lanes. Those runs were stopped before the load's report, so they have no latencies.
+
+On a busy machine, with a development build, 16 concurrent readers verified a draw of 7.5 million purchases in 37 s. Beside 400 connections that asked for six large blocks, another address waited 0.27 s for an old receipt, where it had waited 9.7 s. 150 readers of 10 million purchases were not run.
+
 ## Cost and limits
 
 A node can hold 456 MiB more while clients read large records. If they ask for more than the cache holds, each request loads its records again, one at a time. One request for receipts can then take a turn of up to 64 loads.

@@ -22,6 +22,15 @@ The diagnosis reports `paused` with the reason `lanes` once a fence or an accept
 
 `launch_starts_its_lanes_within_three_blocks` and `restart_of_every_validator_starts_the_lanes_within_three_blocks` drop either every proposer's batch or every public proposal. `chain_of_empty_blocks_is_paused_while_restart_fences_wait` covers the diagnosis.
 
+On real processes, three runs of each set-up on an idle machine with 32 cores:
+
+| Blocks until a lane starts | `ff5317c1` | `2b43edb4` |
+| --- | --- | --- |
+| Launch of 200 nodes, 500 ms rounds, uplinks of 1 Mbit/s | 5; none in 13; none in 14 | 2; 2; 2 |
+| Restart of 24 nodes, public proposers paused | None in 7, three times | 1; 1; 1 |
+
+No launch of 10,000 validators has run with the fix.
+
 ## Cost and limits
 
 While lanes are down, a node sends each producer's heartbeat to its 24 mesh peers at most: about 25 kB for each height. An attacker that pauses the public proposers and also each producer before its term starts still keeps the fences out, since no standby term opens before its producer's fence is final.

@@ -14,11 +14,13 @@ A region survey on the slow link found no near validator. Later surveys never re
 
 An estimate below the default expires 30 s after the last congestion, unless bursts are possible. The default then counts as measured, also after a start. It returns in one step, because a validator may declare only once in an epoch, and an intermediate value would use that up.
 
-A survey without another near validator does not count, and is repeated at doubling intervals. A node gives up its region if every landmark is near and most have none.
+A survey without another near validator does not count, and is repeated at doubling intervals. A node gives up a region that it has started if every landmark is near and most have none. My first version gave up any region, which also undid a configured one after a restart without `--region`; an existing test found that.
 
 ## Tests
 
 `low_estimate_expires_without_congestion_and_lasts_longer_each_time`, `default_counts_as_measured_only_after_a_time_with_peers_and_without_bursts` and `region_that_a_slow_link_has_caused_ends_with_it`.
+
+On real processes, the estimate and the capacity were back within 90 s of the link's recovery. The region was still that of the slow link when that run ended, before its next survey was due or had taken effect.
 
 ## Cost
 

@@ -181,13 +181,13 @@ impl RegionFinder {
             self.choice = Some(RegionChoice::Join(agreed_region));
             false
         } else if survey.round_trips.values().flatten().all(|&time| time <= MAX_NEAR_ROUND_TRIP) {
-            // A network in one location needs no regions.
+            // A network in one location needs no regions. One that an operator has configured stays.
             let undeclared_count = references
                 .iter()
                 .filter(|&&id| find_declared_region(id, context).is_none())
                 .count();
-            let is_outlier =
-                region != Region::UNDECLARED && 2 * undeclared_count > references.len();
+            let is_outlier = (context.get_declaration)(self.local_id).has_started_region
+                && 2 * undeclared_count > references.len();
             self.choice = is_outlier.then_some(RegionChoice::Join(Region::UNDECLARED));
             !is_outlier
         } else if region != Region::UNDECLARED {
