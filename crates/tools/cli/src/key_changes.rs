@@ -70,6 +70,16 @@ pub fn store_recovery_or_warn(shared_path: &Path, chain_id: &ChainId, transactio
     }
 }
 
+/// Returns `shared_path`, unless this user cannot have stored a recovery there, as in the home
+/// directory of another user.
+pub fn select_shared_path<'a>(shared_path: &'a Path, chain_id: &ChainId) -> Option<&'a Path> {
+    let is_unusable =
+        fs::read_dir(get_state_directory(shared_path, chain_id)).is_err_and(|error| {
+            matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::NotADirectory)
+        });
+    (!is_unusable).then_some(shared_path)
+}
+
 /// Removes the stored copies of a `body` that nobody else has, which would block later changes.
 pub fn remove_key_change(wallet_paths: &[&Path], chain_id: &ChainId, body: &TransactionBody) {
     for path in wallet_paths {

@@ -15,8 +15,8 @@ use tokio::sync::OnceCell;
 
 use crate::address::AccountArgument;
 use crate::key_changes::{
-    check_key_change_order, mark_key_change_applied, remove_key_change, store_key_change,
-    store_key_change_or_warn, store_recovery_or_warn,
+    check_key_change_order, mark_key_change_applied, remove_key_change, select_shared_path,
+    store_key_change, store_key_change_or_warn, store_recovery_or_warn,
 };
 use crate::options::GlobalOptions;
 use crate::pending_sends::store_pending_send;
@@ -176,7 +176,7 @@ impl TransactionOptions {
         let mut paths = self.list_signer_paths(options);
         // A file that no wallet signs here is checked by `transaction sign`.
         let shared_path = options.resolve_shared_path();
-        paths.extend((!paths.is_empty()).then_some(shared_path.as_path()));
+        paths.extend(select_shared_path(&shared_path, &chain_id).filter(|_| !paths.is_empty()));
         paths.extend(self.new_wallet_path.as_deref());
         if !self.no_precheck {
             let result = if self.output.is_none() && missing_signers.is_empty() {

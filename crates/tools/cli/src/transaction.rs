@@ -19,7 +19,7 @@ use crate::address::AccountArgument;
 use crate::confirmation::{is_interactive, prompt_confirmation};
 use crate::exact_json::Exact;
 use crate::key_changes::{
-    check_key_change_order, mark_key_change_applied, store_key_change_or_warn,
+    check_key_change_order, mark_key_change_applied, select_shared_path, store_key_change_or_warn,
     store_recovery_or_warn,
 };
 use crate::options::GlobalOptions;
@@ -180,7 +180,8 @@ async fn check_wallet_key_changes(
     body: &TransactionBody,
 ) -> Result<()> {
     let shared_path = options.resolve_shared_path();
-    let paths = [options.wallet.as_path(), &shared_path];
+    let mut paths = vec![options.wallet.as_path()];
+    paths.extend(select_shared_path(&shared_path, chain_id));
     match check_key_change_order(&paths, chain_id, None, body).await {
         Err(_) if options.has_endpoints() => {
             let client = options.connect_client().await?;

@@ -278,3 +278,12 @@ fn writes_no_key_change_before_it_is_stored_and_keeps_none_without_its_file() {
     fixture.run_command(command, 1);
     fixture.run_command("account show", 0);
 }
+
+#[test]
+fn changes_a_key_without_a_usable_state_directory() {
+    let fixture = Fixture::new();
+    let key = create_wallet(&fixture, "new");
+    fixture.write_file("home", "not a directory");
+    fixture.run_command("account change-key new.json --checkpoint-directory home/state", 0);
+    assert_eq!(fixture.run_json("account show 1", 0)["public_key"], key);
+}
