@@ -222,7 +222,9 @@ impl OrderedSender<'_> {
         records: &[NumberRecord],
     ) -> Result<bool, ClientError> {
         let request_hash = self.builders[index].compute_request_hash();
-        if let Some(record) = records.iter().find(|record| record.status == NumberStatus::Applied) {
+        // An earlier one is of a test chain that has since started anew with the same ID.
+        if let Some(record) = records.iter().rfind(|record| record.status == NumberStatus::Applied)
+        {
             return Ok(record.request_hash == request_hash);
         }
         let (equal_records, other_records): (Vec<NumberRecord>, Vec<_>) = (records.iter())

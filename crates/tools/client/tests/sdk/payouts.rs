@@ -375,3 +375,21 @@ async fn list_and_its_precheck_run_in_a_spawned_task() {
     task.await.unwrap().unwrap();
     assert_eq!(get_paid_amount(&chain), 4);
 }
+
+#[tokio::test]
+async fn repeats_a_list_on_a_test_chain_that_has_started_anew() {
+    let parameters = Parameters { round_interval_ms: 60_000, ..Default::default() };
+    let (signer, genesis_time_ms) = (create_signer(1), clock::get_unix_time_ms());
+    for amount in [1, 7] {
+        let mut chain = create_chain_from_genesis(parameters.clone(), genesis_time_ms);
+        chain.produce_block(&[]);
+        let chain: SharedChain = Arc::new(chain.into());
+        start_blocks(&chain, |_| {});
+        let (client, payouts) =
+            (connect_client(&chain, &[Fault::Honest]).await, build_payouts([amount]));
+        for _ in 0..2 {
+            assert_eq!(client.send_in_order(&signer, POSITION, &payouts, |_, _| {}).await, Ok(()));
+        }
+        assert_eq!(get_paid_amount(&chain), amount);
+    }
+}
