@@ -432,11 +432,12 @@ fn start_archive(
     workspace: &Workspace,
     devnet: &Devnet,
     state: &ChainState,
+    node_flags: &str,
 ) -> (impl Sized + use<>, String) {
     let url = &devnet.get_manifest().list_api_urls()[SURVIVOR_COUNT];
     workspace.run_command("init --key-directory archive-keys");
     let node = workspace.spawn_command(&format!(
-        "node --genesis old/genesis --key-directory archive-keys --threads 1 --archive --index \
+        "node --genesis old/genesis --key-directory archive-keys --threads 1 {node_flags} \
          --data-directory old/nodes/{NODE_COUNT}/data --listen {} --api-listen {}",
         devnet.get_peer_address(SURVIVOR_COUNT),
         url.trim_start_matches("http://")
@@ -452,7 +453,7 @@ async fn start_uncertified_archive(
     is_last_block: impl Fn(&Draw) -> bool,
 ) -> (impl Sized, String, Height, (TransactionId, Height)) {
     let (devnet, state, purchase) = write_uncertified_chain(workspace, is_last_block).await;
-    let (node, flags) = start_archive(workspace, &devnet, &state);
+    let (node, flags) = start_archive(workspace, &devnet, &state, "--archive");
     ((node, devnet), flags, state.tip.height, purchase)
 }
 
@@ -462,10 +463,11 @@ fn relaunch_chain(
     workspace: &Workspace,
     devnet: &Devnet,
     previous: &ChainState,
+    node_flags: &str,
 ) -> (impl Sized + use<>, ChainId, String) {
     run_ceremony(workspace, devnet, previous, NODE_COUNT as usize);
     let chain_id = Genesis::open(workspace.get_path("genesis")).unwrap().chain_id;
-    let (archive, archive_flags) = start_archive(workspace, devnet, previous);
+    let (archive, archive_flags) = start_archive(workspace, devnet, previous, node_flags);
     let (nodes, flags) = start_new_chain(workspace, devnet, chain_id);
     let archive_url = archive_flags.rsplit_once(' ').unwrap().1;
     ((archive, nodes), chain_id, format!("{flags} --previous-endpoint {archive_url}"))
@@ -564,7 +566,7 @@ async fn new_chain_id_proves_the_receipts_and_the_absences_of_an_uncertified_blo
     let workspace = Workspace::new();
     let (devnet, previous, (id, expiry)) =
         write_uncertified_chain(&workspace, |draw| draw.status != DrawStatus::Open).await;
-    let (_nodes, chain_id, flags) = relaunch_chain(&workspace, &devnet, &previous);
+    let (_nodes, chain_id, flags) = relaunch_chain(&workspace, &devnet, &previous, "--archive");
     let result = workspace.run_command(&format!("receipt {id} --expiry {expiry} {flags}"));
     assert_eq!(
         (&result["status"], &result["height"]),
@@ -639,7 +641,7 @@ async fn receipts_of_the_previous_chain_prove_its_settled_and_pending_plays() {
         |state: &ChainState| state.ledger.iter_pending_plays().any(|play| play.count == 3);
     let (devnet, previous, transactions) =
         write_chain_until(&workspace, operations, is_last_state).await;
-    let (_nodes, _, flags) = relaunch_chain(&workspace, &devnet, &previous);
+    let (_nodes, _, flags) = relaunch_chain(&workspace, &devnet, &previous, "--archive --index");
     for (count, (id, expiry)) in transactions.into_iter().enumerate().skip(1).take(3) {
         let receipt = workspace.run_command(&format!("receipt {id} --expiry {expiry} {flags}"));
         let command =
@@ -664,7 +666,7 @@ fn read_proof(workspace: &Workspace) -> DrawProof {
 async fn proof_of_an_uncertified_settlement_never_expires() {
     let workspace = Workspace::new();
     let (devnet, previous, _) = write_uncertified_chain(&workspace, Draw::is_finished).await;
-    let (_nodes, chain_id, flags) = relaunch_chain(&workspace, &devnet, &previous);
+    let (_nodes, chain_id, flags) = relaunch_chain(&workspace, &devnet, &previous, "--archive");
     workspace.run_command(&format!("draw export 0 --output proof.json {flags}"));
     workspace.run_command(&format!("draw export 0 --account 1 --output tickets.json {flags}"));
     for command in [format!("0 {flags}"), format!("--file proof.json --chain-id {chain_id}")] {

@@ -50,3 +50,16 @@ async fn stored_height_excludes_a_lower_one_at_any_later_time() {
     chain.lock().states.pop();
     assert_eq!(read_height(false).await, Ok(Height(1)));
 }
+
+#[tokio::test]
+async fn state_from_before_a_pause_corrects_a_slow_clock_after_it() {
+    let chain = create_chain(5000);
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    produce_block_at(&chain, 60, 60);
+    client.get_state().await.unwrap();
+    // Only the held jump of the pause matters, so the test need not wait for it.
+    for (timestamp_offset, is_current) in [(61, true), (600, false)] {
+        produce_block_at(&chain, timestamp_offset, -1800);
+        assert_eq!(client.get_state().await.is_ok(), is_current, "{timestamp_offset}");
+    }
+}
