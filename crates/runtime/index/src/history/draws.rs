@@ -1,6 +1,8 @@
 //! Changes of draws, their prizes, and each account's tickets with their results.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
 
 use dervanta_ledger::{Ledger, TraceEvent};
 use dervanta_types::encoding::decode;
@@ -27,6 +29,23 @@ struct StoredPurchase {
 
 /// One account's winning tickets in one draw, with their prizes.
 type Wins = Vec<(u32, Prize)>;
+
+/// [`Wins`] by ticket, and by their index among them.
+struct TicketWins(BTreeMap<(u32, usize), Prize>);
+
+impl TicketWins {
+    fn new(wins: Wins) -> Self {
+        let wins = wins.into_iter().enumerate();
+        Self(wins.map(|(index, (ticket, prize))| ((ticket, index), prize)).collect())
+    }
+
+    /// Returns the prizes of `tickets` in the order of [`Wins`].
+    fn list_prizes(&self, tickets: Range<u32>) -> impl Iterator<Item = Prize> {
+        let mut wins = Vec::from_iter(self.0.range((tickets.start, 0)..(tickets.end, 0)));
+        wins.sort_unstable_by_key(|((_, index), _)| *index);
+        wins.into_iter().map(|(_, prize)| *prize)
+    }
+}
 
 fn iter_wins(draw: &Draw) -> impl Iterator<Item = (Winner, Prize)> {
     let winners = match &draw.status {
@@ -124,12 +143,21 @@ impl HistoryReader<'_> {
         start: Option<Position>,
         limit: usize,
     ) -> EventPage<TicketEntry> {
+        let mut draw_results = BTreeMap::new();
         collect_page(self.scan_backwards(List::Tickets(buyer), start), limit, |position, value| {
             let StoredPurchase { transaction_index, draw, first_ticket, ticket_count } =
                 self.decode_purchase(position, value)?;
-            let (result, wins) = match self.find_result(draw, buyer, position)? {
-                (TicketResult::Open, _) if value.is_empty() => find_version1_result(ledger, draw),
-                result => result,
+            let (result, wins) = &*match draw_results.entry((draw, value.is_empty())) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => {
+                    let (result, wins) = match self.find_result(draw, buyer, position)? {
+                        (TicketResult::Open, _) if value.is_empty() => {
+                            find_version1_result(ledger, draw)
+                        }
+                        result => result,
+                    };
+                    entry.insert((result, TicketWins::new(wins)))
+                }
             };
             let mut entry = TicketEntry {
                 draw,
@@ -137,14 +165,13 @@ impl HistoryReader<'_> {
                 ticket_count,
                 height: position.height,
                 transaction_id: self.load_transaction(position.height, transaction_index)?.id,
-                result,
+                result: *result,
                 prize_count: 0,
                 won_coins: Amount(0),
                 won_items: Vec::new(),
                 won_assets: Vec::new(),
             };
-            let tickets = first_ticket..first_ticket + ticket_count;
-            for (_, prize) in wins.into_iter().filter(|(ticket, _)| tickets.contains(ticket)) {
+            for prize in wins.list_prizes(first_ticket..first_ticket + ticket_count) {
                 (entry.result, entry.prize_count) = (TicketResult::Won, entry.prize_count + 1);
                 match prize {
                     Prize::Coins(amount) => entry.won_coins.0 += amount.0,

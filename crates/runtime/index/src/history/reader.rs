@@ -103,7 +103,7 @@ impl<'a> StateReader<'a> {
 pub(super) fn collect_page<T: Serialize>(
     entries: impl Iterator<Item = HistoryResult<(Position, fjall::Slice)>>,
     limit: usize,
-    load_entry: impl Fn(Position, &[u8]) -> HistoryResult<T>,
+    mut load_entry: impl FnMut(Position, &[u8]) -> HistoryResult<T>,
 ) -> EventPage<T> {
     let (mut entries, mut page) = (entries.fuse(), PageBuilder::new(limit));
     while page.has_capacity()

@@ -1,6 +1,7 @@
 //! Tests of the index against brute-force scans of a ledger under a seeded workload.
 
 mod chain;
+mod costs;
 mod damage;
 mod events;
 mod expectations;

@@ -1,0 +1,90 @@
+//! Queries whose cost must not grow with the data that they do not return.
+//!
+//! The tests compare the CPU time of two queries on one thread, to which other processes add nothing.
+
+use std::time::Duration;
+
+use dervanta_api::IndexBackend;
+use dervanta_types::*;
+use rustix::time::{ClockId, clock_gettime};
+use tempfile::TempDir;
+
+use crate::chain::TestChain;
+use crate::fixture::*;
+use crate::support::Node;
+
+/// It spans many ticks of a coarse clock.
+const MEASUREMENT_TIME: Duration = Duration::from_millis(300);
+
+/// Returns the mean CPU time of `query`.
+fn measure_query(mut query: impl FnMut()) -> Duration {
+    let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (start_time, mut query_count) = (read_clock(), 0);
+    while read_clock() - start_time < MEASUREMENT_TIME {
+        query();
+        query_count += 1;
+    }
+    (read_clock() - start_time) / query_count
+}
+
+#[test]
+fn page_of_tickets_decodes_the_wins_of_a_draw_once() {
+    const WINNER_COUNT: u32 = 12_000;
+    const PURCHASE_COUNT: u32 = 200;
+    let mut allocation = build_allocation();
+    allocation.add_account(Account::new(get_public_key(), Amount(LARGE_BALANCE)));
+    let (chain, directory) = (TestChain::with_allocation(5, allocation), TempDir::new().unwrap());
+    let Operation::CreateDraw(terms) = build_draw(0, WINNER_COUNT, 100, &[Prize::Coins(Amount(1))])
+    else {
+        unreachable!()
+    };
+    let tier =
+        PrizeTier { winner_count: WINNER_COUNT - 1, amount: Amount(1), revenue_share_ppm: 0 };
+    let draw = Operation::CreateDrawWithRules { terms, rules: vec![DrawRule::PrizeTier(tier)] };
+    let purchase = build_ticket_purchase(0, WINNER_COUNT / PURCHASE_COUNT);
+    let operations = [draw].into_iter().chain(vec![purchase; PURCHASE_COUNT as usize]);
+    let transactions = (operations.zip(0..))
+        .map(|(operation, salt)| build_transaction(ACCOUNT_COUNT, 9, salt, operation));
+    chain.execute_block(transactions.collect());
+    chain.execute_block(Vec::new());
+
+    let node = Node::start(&chain, directory.path());
+    node.wait_for_history();
+    let [entry_time, page_time] = [1, PURCHASE_COUNT].map(|entry_count| {
+        let mut request = node.create_request(None);
+        request.list.limit = entry_count as usize;
+        measure_query(|| {
+            let page =
+                node.read_when_ready(|index| index.read_tickets(AccountId(ACCOUNT_COUNT), request));
+            let prize_count: u32 =
+                page.unwrap().entries.iter().map(|entry| entry.prize_count).sum();
+            assert_eq!(prize_count, entry_count * WINNER_COUNT / PURCHASE_COUNT);
+        })
+    });
+    assert!(page_time < 40 * entry_time, "page_time={page_time:?}, entry_time={entry_time:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: each height rebuilds the account table")]
+fn known_issue_balance_proof_of_another_height_hashes_every_account() {
+    let mut allocation = build_allocation();
+    let account = Account::new(get_public_key(), Amount(1));
+    (0..100_000).for_each(|_| _ = allocation.add_account(account));
+    let (chain, directory) = (TestChain::with_allocation(5, allocation), TempDir::new().unwrap());
+    (0..3).for_each(|_| _ = chain.execute_block(Vec::new()));
+    let node = Node::start(&chain, directory.path());
+    node.wait_for_history();
+    let prove_balances = |heights: [u64; 2]| {
+        for height in heights {
+            let request = BalancesRequest { height: Height(height), accounts: vec![AccountId(1)] };
+            node.read_when_ready(|index| index.read_balances(&request)).unwrap();
+        }
+    };
+    prove_balances([1, 1]);
+    let [equal_time, different_time] =
+        [[1, 1], [2, 1]].map(|heights| measure_query(|| prove_balances(heights)));
+    assert!(
+        different_time < 5 * equal_time,
+        "known issue: each height rebuilds the account table: {different_time:?}, {equal_time:?}"
+    );
+}
