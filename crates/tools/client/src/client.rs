@@ -51,6 +51,8 @@ pub struct Client {
     pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
     pub(crate) pacing: Arc<Pacing>,
     pub(crate) highest_state: Arc<Mutex<Option<VerifiedState>>>,
+    /// One call locks it for writing while it reads the state for a quote, and concurrent ones wait.
+    quote_read_lock: Arc<tokio::sync::RwLock<()>>,
     /// Makes the calls that sign for items finish in the order in which they start.
     pub(crate) signing_mutex: Arc<tokio::sync::Mutex<()>>,
     pub(crate) own_listings: Arc<Mutex<OwnListings>>,
@@ -103,6 +105,7 @@ impl Client {
                 checkpoint_store,
                 pacing,
                 highest_state: Arc::default(),
+                quote_read_lock: Arc::default(),
                 signing_mutex: Arc::default(),
                 own_listings: Arc::default(),
                 known_tables: Arc::default(),
@@ -169,8 +172,18 @@ impl Client {
             parameters.round_interval_ms.saturating_mul(parameters.get_default_expiry_distance()),
         ));
         let max_age = self.get_max_tip_age().min(validity / MIN_VALIDITY_TO_AGE_RATIO);
-        let known_state = self.highest_state.lock().filter(|state| !self.may_have_fallen(state));
-        let state = match known_state.filter(|state| self.compute_age(state) <= max_age) {
+        let find_recent_state = || {
+            (self.highest_state.lock())
+                .filter(|state| !self.may_have_fallen(state) && self.compute_age(state) <= max_age)
+        };
+        if let Some(state) = find_recent_state() {
+            return Ok(self.create_quote(&state));
+        }
+        let read_guard = self.quote_read_lock.try_write();
+        if read_guard.is_err() {
+            drop(self.quote_read_lock.read().await);
+        }
+        let state = match find_recent_state() {
             Some(state) => state,
             None => self.get_state().await?.value,
         };

@@ -238,6 +238,7 @@ impl Endpoints {
             is_tried: vec![false; self.nodes.len()],
             is_excluded: vec![false; self.nodes.len()],
             is_hedged: true,
+            has_timeout: true,
             attempt_count: 0,
             next_attempt_time: Instant::now(),
         }
@@ -277,7 +278,7 @@ impl Endpoints {
         &'a self,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        self.read_from_index_within(self.read_timeout, read).await
+        self.read_in_rotation(self.start_index_rotation(), self.read_timeout, read).await
     }
 
     /// Performs [`Self::read_from_index`] with `read_timeout` instead of the configured one.
@@ -286,9 +287,49 @@ impl Endpoints {
         read_timeout: Duration,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
-        let is_tried = self.get_unindexed_flags(Instant::now());
-        let rotation = Rotation { is_tried, ..self.start_rotation(None) };
+        self.read_in_rotation(self.start_index_rotation(), read_timeout, read).await
+    }
+
+    /// Performs [`Self::read_from_index`] without a total timeout, for a `read` of a bounded number of
+    /// pages. Another node starts beside it after each `hedge_interval`.
+    pub async fn read_pages_from_index<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        hedge_interval: Duration,
+        read: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
+        let rotation = Rotation { has_timeout: false, ..self.start_index_rotation() };
+        let read_timeout = hedge_interval.saturating_mul(SLOW_ATTEMPT_COUNT);
         self.read_in_rotation(rotation, read_timeout, read).await
+    }
+
+    fn start_index_rotation(&self) -> Rotation<'_> {
+        Rotation { is_tried: self.get_unindexed_flags(Instant::now()), ..self.start_rotation(None) }
+    }
+
+    /// Repeats `fetch_page` within the read timeout while its node is overloaded or unreachable, since
+    /// another node would start at the first page.
+    pub async fn retry_page<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        fetch_page: impl Fn() -> F,
+    ) -> Result<T, NodeError> {
+        let (start_time, mut failure_count) = (Instant::now(), 0);
+        loop {
+            let result = fetch_page().await;
+            let retry_after = match &result {
+                Err(
+                    NodeError::Api { status: 429 | 502..=504, retry_after, .. }
+                    | NodeError::Http { status: 429 | 502..=504, retry_after },
+                ) => retry_after.unwrap_or_default().min(MAX_RETRY_AFTER),
+                Err(NodeError::Transport(_)) => Duration::ZERO,
+                _ => return result,
+            };
+            if start_time.elapsed() >= self.read_timeout {
+                return result;
+            }
+            let backoff = compute_backoff(MIN_RETRY_INTERVAL, MAX_RETRY_INTERVAL, failure_count);
+            tokio::time::sleep(add_jitter(backoff.max(retry_after))).await;
+            failure_count += 1;
+        }
     }
 
     /// Calls `open` on one node after another, without a timeout. It fails only once every node has
@@ -376,6 +417,7 @@ impl Endpoints {
         read_timeout: Duration,
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
+        let total_timeout = if rotation.has_timeout { read_timeout } else { Duration::MAX };
         let mut request_count = 0;
         let mut reported: Option<(usize, NodeError)> = None;
         let mut missing_count = 0;
@@ -428,7 +470,7 @@ impl Endpoints {
                 }
             }
         };
-        let result = timeout(read_timeout, attempts).await;
+        let result = timeout(total_timeout, attempts).await;
         // An endpoint that failed may have a block that the few denying endpoints lack.
         if matches!(reported, Some((_, NodeError::NoReceipt(..))))
             && denying_indices.len() < self.get_confirmation_count()
@@ -483,6 +525,8 @@ pub(crate) struct Rotation<'a> {
     is_tried: Vec<bool>,
     is_excluded: Vec<bool>,
     is_hedged: bool,
+    /// Whether a read ends at its timeout.
+    has_timeout: bool,
     attempt_count: u32,
     next_attempt_time: Instant,
 }
@@ -645,6 +689,17 @@ mod tests {
             Ok(())
         };
         assert_eq!(endpoints.read_within(Duration::from_secs(6), read).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn read_of_pages_has_no_total_timeout() {
+        let config = ClientConfig::new(vec!["http://node.invalid".into()], ChainId([0; 32]));
+        let read = async |_| {
+            tokio::time::sleep(100 * config.read_timeout).await;
+            Ok(())
+        };
+        let endpoints = Endpoints::new(&config).unwrap();
+        assert_eq!(endpoints.read_pages_from_index(config.read_timeout, read).await, Ok(()));
     }
 
     #[tokio::test]

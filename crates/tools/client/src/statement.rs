@@ -5,14 +5,13 @@ use dervanta_types::marketplace::{ListOptions, MAX_LIST_LIMIT};
 use dervanta_types::*;
 use serde::Serialize;
 
+use crate::endpoints::Endpoints;
 use crate::node::format_filter;
 use crate::read::check_entry_count;
 use crate::{Client, ClientError, NodeClient, NodeError, VerificationError, Verified};
 
 /// Maximum number of rows in a [`Statement`]. A longer one must be read in several periods.
 pub const MAX_STATEMENT_ROW_COUNT: usize = 1_000_000;
-/// Time for all pages of a statement, as a multiple of the read timeout.
-const TIMEOUT_FACTOR: u32 = 4;
 
 /// The changes of a balance, whose amounts sum to a proven balance.
 ///
@@ -125,9 +124,8 @@ impl Client {
         if let Some(from_height) = from_height.filter(|&start| start > to_height.get_next()) {
             return Err(ClientError::InvalidPeriod { from_height, to_height });
         }
-        let timeout = self.config.read_timeout.saturating_mul(TIMEOUT_FACTOR);
-        let read = |node| fetch_statement(node, key, from_height, balance);
-        self.endpoints.read_from_index_within(timeout, read).await
+        let read = |node| fetch_statement(&self.endpoints, node, key, from_height, balance);
+        self.endpoints.read_pages_from_index(self.config.read_timeout, read).await
     }
 
     /// Returns one node's page of a statement, which is not verified.
@@ -146,6 +144,7 @@ impl Client {
 }
 
 async fn fetch_statement(
+    endpoints: &Endpoints,
     node: &NodeClient,
     key @ HoldingKey { account, asset }: HoldingKey,
     from_height: Option<Height>,
@@ -183,7 +182,8 @@ async fn fetch_statement(
                 "the statement exceeds {MAX_STATEMENT_ROW_COUNT} rows; request a shorter period"
             )));
         }
-        page = fetch_page(Some(from_height), page.next_cursor).await?;
+        let cursor = page.next_cursor;
+        page = endpoints.retry_page(|| fetch_page(Some(from_height), cursor)).await?;
     }
     match statement.closing_balance {
         sum if sum == balance => Ok(statement),

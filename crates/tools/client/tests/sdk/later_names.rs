@@ -12,7 +12,7 @@ use crate::mock::*;
 const ID: TransactionId = TransactionId([7; 32]);
 const OTHER_ENTRY: OtherEntry = OtherEntry { id: Some(ID), height: Some(Height(1)) };
 
-fn create_entry(operation_name: &str) -> Value {
+pub fn create_entry(operation_name: &str) -> Value {
     json!({
         "kind": "transaction", "id": ID, "height": 1, "sender": 1, "expiry": 9, "salt": 0,
         "operation": { operation_name: { "recipient": 2, "amount": "1" } },
@@ -22,7 +22,7 @@ fn create_entry(operation_name: &str) -> Value {
 }
 
 /// Returns a client of a node that answers every request with `body`.
-async fn connect_constant_node(body: String) -> Client {
+pub async fn connect_constant_node(body: String) -> Client {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {

@@ -18,7 +18,7 @@ use crate::mock::*;
 type Answer = (u16, String);
 
 /// Returns the URL of a proxy that forwards a request unless `handle_path` answers it.
-async fn start_proxy(
+pub async fn start_proxy(
     chain: &SharedChain,
     mut handle_path: impl FnMut(&str) -> Option<Answer> + Send + 'static,
 ) -> String {
@@ -46,12 +46,12 @@ async fn start_proxy(
     url
 }
 
-async fn connect_endpoints(chain: &SharedChain, endpoints: Vec<String>) -> Client {
+pub async fn connect_endpoints(chain: &SharedChain, endpoints: Vec<String>) -> Client {
     let config = create_config(chain, &[Fault::Honest]).await;
     Client::connect(ClientConfig { endpoints, ..config }).await.unwrap()
 }
 
-fn create_error(status: u16, code: &str) -> Answer {
+pub fn create_error(status: u16, code: &str) -> Answer {
     (status, json!({ "code": code, "message": "set by the test", "height": 0 }).to_string())
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the SDK against mock nodes on loopback.
 
 mod builder;
+mod bursts;
 mod checkpoints;
 mod draw_proof;
 mod effects;
@@ -19,6 +20,8 @@ mod read;
 mod resend;
 mod rotation;
 mod send;
+mod statements;
+mod subscriptions;
 mod throughput;
 mod vectors;
 mod verifier;
