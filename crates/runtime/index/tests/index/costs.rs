@@ -69,9 +69,9 @@ fn page_of_tickets_decodes_the_wins_of_a_draw_once() {
 fn known_issue_balance_proof_of_another_height_hashes_every_account() {
     let mut allocation = build_allocation();
     let account = Account::new(get_public_key(), Amount(1));
-    (0..100_000).for_each(|_| _ = allocation.add_account(account));
+    (0..100_000).for_each(|_| allocation.add_account(account));
     let (chain, directory) = (TestChain::with_allocation(5, allocation), TempDir::new().unwrap());
-    (0..3).for_each(|_| _ = chain.execute_block(Vec::new()));
+    (0..3).for_each(|_| chain.execute_block(Vec::new()));
     let node = Node::start(&chain, directory.path());
     node.wait_for_history();
     let prove_balances = |heights: [u64; 2]| {
