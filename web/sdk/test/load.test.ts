@@ -67,6 +67,30 @@ test('a queued call fixes its expiry when its precheck starts', async () => {
   expect(Math.max(...expiries) - Math.min(...expiries)).toBeGreaterThan(128);
 });
 
+test('a call beyond 384 unfinished ones builds its transaction once one of them ends', async () => {
+  const { reader, state } = createReader();
+  const sender = new Sender(reader);
+  const endSends: (() => void)[] = [];
+  const send = vi
+    .spyOn(sender, 'sendTransaction')
+    .mockImplementation(
+      (transaction) =>
+        new Promise((resolve) => endSends.push(() => resolve({ transaction } as never))),
+    );
+  const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
+  const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
+  const calls = Array.from({ length: 385 }, () => sender.executeSteps(steps, { precheck: false }));
+  const waitForSends = (count: number) =>
+    vi.waitFor(() => expect(send).toHaveBeenCalledTimes(count), { timeout: 100_000 });
+  await waitForSends(384);
+  state.certificate.statement.height += 7;
+  endSends[0]?.();
+  await waitForSends(385);
+  for (const endSend of endSends) endSend();
+  const expiries = (await Promise.all(calls)).map(({ transaction }) => transaction.body.expiry);
+  expect(Math.max(...expiries) - Math.min(...expiries)).toBe(7);
+});
+
 test('checks a valid signature once, and accepts no other from the cache', () => {
   const vector = requireField(
     VECTORS.bls_signatures.find(({ is_valid }) => is_valid),

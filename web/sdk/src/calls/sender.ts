@@ -68,6 +68,8 @@ const EXECUTE_OPTION_KEYS = { ...SIGN_OPTION_KEYS, timeoutMs: true, precheck: tr
 
 /** In an overload, thousands of reads at once would all time out. */
 const MAX_CONCURRENT_PRECHECK_COUNT = 128;
+/** Calls that build a transaction or await its outcome. More would exhaust 1,024 descriptors. */
+const MAX_CONCURRENT_EXECUTION_COUNT = 384;
 const MAX_REFUSED_SENDER_COUNT = 4096;
 /** A transaction is built on a known state only if its validity is this multiple of the state's age. */
 const MIN_VALIDITY_TO_AGE_RATIO = 4;
@@ -76,6 +78,7 @@ export class Sender {
   readonly #precheckPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
   /** A call takes one before it fixes its expiry, so that a queue does not consume its validity. */
   readonly #buildPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
+  readonly #executionPermits = new Semaphore(MAX_CONCURRENT_EXECUTION_COUNT);
   readonly #pacing: Pacing;
   /** The senders of which a transaction has expired after a refusal, and none has passed a check since. */
   readonly #refusedSenders = new Set<number>();
@@ -152,13 +155,25 @@ export class Sender {
   async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
     options = copyOptions(options, EXECUTE_OPTION_KEYS);
     let error = undefined as PredictedFailure | undefined;
-    const transaction = await this.#createTransaction(steps, options, async (body, parties) => {
-      error = await this.findPersistentFailure(body, parties, options);
-    });
-    const signedChainId = this.reader.view.keys.chainId;
-    if (!error) return this.sendTransaction(transaction, { ...options, signedChainId });
-    const id = computeTransactionId(signedChainId, transaction.body);
-    return { id, chainId: signedChainId, transaction, status: 'refused', error };
+    let releasePermit = undefined as (() => void) | undefined;
+    try {
+      const transaction = await this.#createTransaction(
+        steps,
+        options,
+        async (body, parties) => {
+          error = await this.findPersistentFailure(body, parties, options);
+        },
+        async () => {
+          releasePermit ??= await this.#executionPermits.acquirePermit(options.signal);
+        },
+      );
+      const signedChainId = this.reader.view.keys.chainId;
+      if (!error) return await this.sendTransaction(transaction, { ...options, signedChainId });
+      const id = computeTransactionId(signedChainId, transaction.body);
+      return { id, chainId: signedChainId, transaction, status: 'refused', error };
+    } finally {
+      releasePermit?.();
+    }
   }
 
   /** The default `maxFee` is part of the ID, so with an explicit salt it must not depend on the state. */
@@ -181,11 +196,12 @@ export class Sender {
     return { ...options, itemVersions: [...itemVersions, ...readVersions] };
   }
 
-  /** Builds the body of `steps`, awaits `checkBody`, and signs it. */
+  /** Awaits `waitForTurn`, builds the body of `steps`, awaits `checkBody`, and signs it. */
   async #createTransaction(
     steps: readonly GroupStep[],
     options: SignOptions,
     checkBody: (body: TransactionBody, parties: readonly Party[]) => Promise<void>,
+    waitForTurn?: () => Promise<void>,
   ): Promise<Transaction> {
     const { view, closeTimes, roundIntervalMs } = this.reader;
     const { chainId } = view.keys;
@@ -213,6 +229,7 @@ export class Sender {
         : body;
     };
     return signInCallOrder(chainId, options, async (itemVersions) => {
+      await waitForTurn?.();
       const releasePermit = await this.#buildPermits.acquirePermit(options.signal);
       const body = await buildBody(itemVersions).finally(releasePermit);
       return signAsParties(chainId, createUnsignedTransaction(body), parties);
