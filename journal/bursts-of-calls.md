@@ -6,9 +6,16 @@ Of 10,000 concurrent TypeScript purchases, 3,596 expired.
 **Cause.** Each call read the state by itself. A TypeScript call fixed its expiry, and then waited for one of 128 prechecks.
 
 **Fix.** In both SDKs, concurrent calls wait for one read. A TypeScript call takes one of 128 permits before it fixes its expiry,
-and releases it before it signs.
+and releases it before it signs. At most 384 calls build or send at once.
 
-**Tests.** Two in `web/sdk/test/load.test.ts`, and `concurrent_quotes_share_one_read_of_the_state`.
+**Failed attempts.** I first left the sends unbounded, to keep the rate of plain transfers. No purchase expired, but 6,108 of
+10,000 ended `unknown`. With a bound of 1,024 and as many descriptors, 117 did: connections failed with `EMFILE`, and polls timed
+out. With 384, all 10,000 applied in 128 s. Each figure is one run with four nodes and rounds of 2.5 s, on a busy machine whose
+load was lowest in the last run.
 
-**Limits.** Sends in flight have no bound, since one would cap the rate of plain transfers. The Rust SDK still holds one
-connection for each send (`known_issue_concurrent_sends_open_one_connection_each`).
+**Tests.** Three in `web/sdk/test/load.test.ts`, and `concurrent_quotes_share_one_read_of_the_state`.
+
+**Cost.** One TypeScript client executes at most 384 single calls in a round. `sendTransactions` has no such bound.
+
+**Limits.** In that last run, 727 connections still failed with `EMFILE`, and were retried. The Rust SDK holds one connection for
+each send (`known_issue_concurrent_sends_open_one_connection_each`).
