@@ -311,6 +311,22 @@ mod tests {
         }
     }
 
+    /// Only the flooding address waits, for its own turn, so the node has spare CPU time.
+    #[test]
+    #[should_panic(expected = "known issue: a flood limits the retries of others")]
+    fn known_issue_flood_holds_the_retries_of_others_to_the_minimum_rate() {
+        let TestNode { mut filter, mut now, .. } = TestNode::new();
+        let mut admitted_count = 0;
+        for _ in 0..3000 {
+            now += Duration::from_millis(10);
+            filter.select_transactions(CLIENT, 1000, true, Pressure { cpu: 2.0, uplink: 0.0 }, now);
+            let client = [192, 0, 2, 1].into();
+            let selection = filter.select_transactions(client, 10, true, Pressure::default(), now);
+            admitted_count += usize::from(selection == Selection::All);
+        }
+        assert!(admitted_count >= 2700, "known issue: a flood limits the retries of others");
+    }
+
     #[test]
     fn pressure_selects_urgent_purchases_and_then_nothing_beyond_the_minimum_rate() {
         let TestNode { mut filter, now, .. } = TestNode::new();
