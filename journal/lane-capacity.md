@@ -37,6 +37,7 @@ These are simulated in the lanes' test network, with 24 nodes whose median can p
 - **Waiting for overdue heights when the producers are fast.** They had published 100 s of work by then. Omitted batches show it one height earlier.
 - **Brakes at each producer alone.** The two fastest of eight took over the load of the others, and published 20 s of work within one height. A producer now stays near the load of the lanes that have a backlog.
 - **Evidence that one liar could make.** Reading the landed change showed two ways: a late timestamp made a complete block look as if it omitted old batches, and one withheld batch looked like a slow downlink. The first now counts from the round's end, and the second needs most lanes.
+- **Counting all of an execution as busy.** A model that tested this fix froze the disks of an idle network for 12 s, and a later burst got 429. An execution now counts only as far as verification accompanies it, and nearly empty lanes are never cut.
 - **Growth for each height.** With short rounds, the capacity doubled before an excess could show.
 
 ## Real processes
@@ -53,6 +54,8 @@ These are single runs of `d0235e39` and `ff5317c1` side by side, with emulated l
 
 In that run the p99 had not recovered after 80 s, because the clients still retried the burst, and the lanes served them like new transactions. A marked retry now gets only a part of a node's backlog, and none while the node is busy and late. In the simulation, the p99 of new entries fell from infinite to 3.8 s with 500 ms rounds and 8.3 s with 5 s rounds, while the retries took the remaining capacity. A smaller part of the backlog alone did not suffice: the retries still drove the capacity into slow heights.
 
+That change is not confirmed on real processes. The only later runs, at `70d729b3`, had a contended host with 57 to 81% late packets. Blocks kept coming, with gaps of up to 22 s, but at about 650 receipts a second the ordinary load was itself an overload, and the p99 did not recover. With 32 nodes and a burst of 3,000 tx/s for 10 s, it recovered after 15 s, and not within 35 s at `ff5317c1`.
+
 ## Cost
 
-The first estimate can be half of the real capacity, which then takes about four heights to return. A faulty producer ignores the capacity, and can still fill its window. Retries drain more slowly, so more of a large burst expires. An entry waits twice as long for a full lane before it tries another.
+The first estimate can be half of the real capacity, which then takes about four heights to return. A faulty producer ignores the capacity, and can still fill its window. Retries drain more slowly, so more of a large burst expires. In the simulator, whose clients submit to five nodes at once and mark no retry, saturated hosts still had up to 1.39 entries for each receipt. An entry waits twice as long for a full lane before it tries another.

@@ -15,6 +15,8 @@ use crate::limits::Limits;
 const SAMPLE_COUNT: usize = 3;
 /// A node is *busy* in a height if one of its resources is in use for this part of it.
 const MIN_BUSY_FRACTION: f64 = 1.0 / 3.0;
+/// Verification and execution together count for at most this multiple of the verification.
+const MAX_COMPUTATION_RATIO: u32 = 4;
 /// A slow height leaves this part of the recent throughput, so that the backlog shrinks.
 const DECREASE_FACTOR: f64 = 7.0 / 8.0;
 /// The growth after a timely height, at a node that was busy all the time and at an idle one.
@@ -42,8 +44,10 @@ struct Sample {
 /// The resources that are in use between two polls.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Usage {
-    /// Whether a verification of batches or the execution of a block is in progress.
-    pub is_computing: bool,
+    /// Whether a verification of batches is in progress.
+    pub is_verifying: bool,
+    /// Whether the execution of a block is in progress, which includes its waits for the disk.
+    pub is_executing: bool,
     /// Whether the upload budget is used up.
     pub is_uploading: bool,
 }
@@ -51,6 +55,8 @@ pub(crate) struct Usage {
 /// The time for which each resource was in use during the current height.
 #[derive(Default)]
 struct BusyDurations {
+    verification: Duration,
+    /// Verification or execution.
     computation: Duration,
     upload: Duration,
     /// For each scheduled lane, the longest wait for batches that a proposal named, and that then arrived.
@@ -62,7 +68,9 @@ impl BusyDurations {
         // A faulty producer can delay its own batches, so the wait must affect most lanes.
         let mut downloads = self.downloads;
         downloads.sort_unstable();
-        self.computation.max(self.upload).max(downloads[LANE_COUNT / 2 - 1])
+        // A load of entries takes both, and a stalled disk delays only the execution.
+        let computation = self.computation.min(MAX_COMPUTATION_RATIO * self.verification);
+        computation.max(self.upload).max(downloads[LANE_COUNT / 2 - 1])
     }
 }
 
@@ -86,8 +94,10 @@ impl Capacity {
     /// Records that `usage` applies from `now`.
     pub fn record_usage(&mut self, now: Duration, usage: Usage) {
         let (previous_usage, time) = std::mem::replace(&mut self.usage, (usage, now));
-        self.busy_durations.computation += (now - time) * u32::from(previous_usage.is_computing);
-        self.busy_durations.upload += (now - time) * u32::from(previous_usage.is_uploading);
+        let Usage { is_verifying, is_executing, is_uploading } = previous_usage;
+        self.busy_durations.verification += (now - time) * u32::from(is_verifying);
+        self.busy_durations.computation += (now - time) * u32::from(is_verifying || is_executing);
+        self.busy_durations.upload += (now - time) * u32::from(is_uploading);
     }
 
     /// Records that the batches of a proposal's `segment` have arrived `duration` after the proposal.
@@ -122,6 +132,8 @@ impl Capacity {
         let busy_fraction = if omits_old_batches { 1.0 } else { busy_fraction };
         self.samples.push_front(Sample { throughput, busy_fraction, is_overdue });
 
+        // Lanes that carry less than their lowest rate are not what keeps the node busy.
+        let is_busy = is_busy && self.get_throughput() > MIN_FRACTION;
         let is_slow = duration > limits.slow_height_duration;
         let overdue_count = self.samples.iter().filter(|sample| sample.is_overdue).count();
         let get_idle_limit = |factor: f64| (factor * self.get_throughput()).max(MIN_IDLE_FRACTION);

@@ -120,7 +120,8 @@ impl DataPath {
         let previous_relays = env.fallback_relays.peers.clone();
         mempool.move_entries(env, !is_blocking);
         let usage = Usage {
-            is_computing: dissemination.verifier.is_active() || mempool.is_executing(env),
+            is_verifying: dissemination.verifier.is_active(),
+            is_executing: mempool.is_executing(env),
             is_uploading: !env.may_upload(UploadClass::MeshResponse),
         };
         env.capacity.record_usage(now.monotonic, usage);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_lanes::Topology;
+use dervanta_lanes::{Input, Topology};
 use dervanta_types::{Region, ValidatorId};
 
 use crate::clients::{Clients, SHORT_ROUND};
@@ -121,12 +121,17 @@ fn faulty_proposers_that_delay_their_heights_hold_no_capacity_down() {
     );
 }
 
+/// Every node's execution waits for its disk during the pause.
 #[test]
 fn network_with_room_refuses_no_burst_after_a_pause() {
     for round_interval in [SHORT_ROUND, ROUND_INTERVAL] {
         let mut clients = Clients::start(12, round_interval, 100);
         clients.network.hedge_count = 0;
         clients.network.set_partition([ValidatorId(0)].into());
+        for id in (0..12).map(ValidatorId) {
+            let height = clients.network.height.get_next();
+            clients.network.send_input(id, Input::ExecutionStarted(height));
+        }
         clients.offer_load(10, 30);
         clients.network.set_partition([].into());
         clients.offer_load(10, 10);
