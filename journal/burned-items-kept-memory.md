@@ -10,4 +10,4 @@ A model testing large data burned a random 99% of 8 million items. `state_bytes`
 
 **Cost.** An update of a sparse node makes up to five allocations instead of reusing a node.
 
-**Open.** `state_bytes` still omits the nodes, so a lone survivor pays for about a tenth of its memory.
+**Open.** `state_bytes` still omits the nodes, so a lone survivor pays for about a tenth of its memory: `known_issue_state_bytes_omit_the_tree_nodes_of_sparse_items`.

@@ -12,4 +12,4 @@ Three models testing the market sold an item for 0 units of an asset, and found 
 
 **Cost.** Two keys for each prize of a play, and one for each block. The first start reads all trades and plays, and serves no history meanwhile. Released clients show such a prize with the draw 9007199254740991.
 
-**Limit.** The return of an unsold prize to its creator is in no history. A draw's is implied by its `draw` event.
+**Limit.** The return of an unsold prize to its creator is in no history: `known_issue_history_omits_the_return_of_an_unsold_prize`. A draw's is implied by its `draw` event.

@@ -13,6 +13,6 @@ Models testing storage, and users' reports, showed these outcomes:
 
 A bound by the genesis time was considered for the search. It allows 100,000 steps for each year of the chain, and depends on the clock.
 
-An absent object costs the verifier a second request. After an absence above the manifest, the last range is executed again. A cache that ignores both the header and the query still causes exit code 5, so the manual forbids caching errors. Nodes do not revalidate, since their polls would all reach the origin.
+An absent object costs the verifier a second request. After an absence above the manifest, the last range is executed again. A cache that ignores both the header and the query still causes exit code 5 (`known_issue_cached_404_fails_a_true_store`), so the manual forbids caching errors. Nodes do not revalidate, since their polls would all reach the origin.
 
 The tests are in `history_extent.rs` and, with nginx as a static server, a bucket, a cache and a false store, in `history_servers.rs`.

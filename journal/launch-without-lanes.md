@@ -33,4 +33,4 @@ No launch of 10,000 validators has run with the fix.
 
 ## Cost and limits
 
-While lanes are down, a node sends each producer's heartbeat to its 24 mesh peers at most: about 25 kB for each height. An attacker that pauses the public proposers and also each producer before its term starts still keeps the fences out, since no standby term opens before its producer's fence is final.
+While lanes are down, a node sends each producer's heartbeat to its 24 mesh peers at most: about 25 kB for each height. An attacker that pauses the public proposers and also each producer before its term starts still keeps the fences out, since no standby term opens before its producer's fence is final: `known_issue_paused_proposers_and_producers_prevent_all_lanes_after_a_restart`.

@@ -20,4 +20,4 @@ The median height of the neighbours was not enough. With 198 neighbours, each re
 
 ## Cost and limits
 
-While two thirds of the validators are down, the rest refuse purchases that would have counted after a short pause. No node can tell that from being cut off. A node also accepts purchases in the first seconds of being cut off, before it can notice.
+While two thirds of the validators are down, the rest refuse purchases that would have counted after a short pause. No node can tell that from being cut off. A node also accepts purchases in the first seconds of being cut off, before it can notice. A group that is cut off together accepts them until its dead links time out: `known_issue_isolated_group_accepts_purchases_until_its_links_time_out`.

@@ -9,4 +9,4 @@ A model testing known limits stepped the validators' clocks 30 minutes ahead and
 
 The stored height now binds for good, unless a lower state has a later confirmed time, which one chain cannot produce.
 
-The tests are in `fallen_timestamps.rs` of the SDK. Two costs remain. A client whose clock is over 10 s slow refuses states while the jump of a long pause is held. A testnet that starts anew with its old genesis is refused until it confirms its first jump or passes the stored height, unless its `devnet.json.state` is deleted. A client without a stored height still accepts the replay for 35 s, when the true time reaches its timestamp.
+The tests are in `fallen_timestamps.rs` of the SDK. Two costs remain. A client whose clock is over 10 s slow refuses states while the jump of a long pause is held. A testnet that starts anew with its old genesis is refused until it confirms its first jump or passes the stored height, unless its `devnet.json.state` is deleted. A client without a stored height still accepts the replay for 35 s, when the true time reaches its timestamp: `known_issue_client_without_a_stored_height_accepts_the_state_of_a_corrected_step`.

@@ -182,6 +182,22 @@ mod tests {
         assert_eq!(node.find_fault(), Some(DeliveryFault::Disconnected));
     }
 
+    /// Admission accepts purchases while there is no fault.
+    #[test]
+    #[should_panic(expected = "known issue: the isolated group finds no fault")]
+    fn known_issue_isolated_group_accepts_purchases_until_its_links_time_out() {
+        let (mut node, partition_duration) = (Node::new(10_000), Duration::from_secs(20));
+        node.progress.height_duration = partition_duration;
+        node.receive_statuses(0..198, NOW - partition_duration, HEIGHT);
+        // Only members of the row have sent a status since, and no link has timed out.
+        node.receive_statuses(0..20, NOW, HEIGHT);
+        assert_eq!(
+            node.find_fault(),
+            Some(DeliveryFault::Disconnected),
+            "known issue: the isolated group finds no fault"
+        );
+    }
+
     #[test]
     fn few_recent_statuses_show_a_lag_only_beside_a_commit_certificate() {
         let mut node = Node::new(10_000);

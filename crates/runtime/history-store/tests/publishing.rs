@@ -1,6 +1,8 @@
 //! Publishes a chain of synthetic records, and reads it back under faults.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex};
 
 use axum::serve::ListenerExt;
 use dervanta_history_store::*;
@@ -330,6 +332,58 @@ fn takes_403_for_absence_only_beside_a_readable_manifest_and_names_a_redirect() 
     assert!(read_block("private", 70).unwrap_err().is_unavailable());
     assert!(
         read_block("moved", 70).unwrap_err().to_string().contains("redirects are not followed")
+    );
+}
+
+/// Serves `directory` through a cache that stores each 404 by its path, and ignores the query and
+/// `Cache-Control`.
+fn create_caching_router(directory: &std::path::Path) -> axum::Router {
+    use axum::extract::Request;
+    use axum::http::{StatusCode, header};
+    use axum::middleware::{Next, from_fn};
+    use axum::response::IntoResponse;
+    let absent_paths = Arc::new(Mutex::new(BTreeSet::new()));
+    let cache_absence = move |request: Request, next: Next| {
+        let (absent_paths, path) = (absent_paths.clone(), request.uri().path().to_owned());
+        async move {
+            if absent_paths.lock().unwrap().contains(&path) {
+                return (StatusCode::NOT_FOUND, [(header::AGE, "1")]).into_response();
+            }
+            let response = next.run(request).await;
+            if response.status() == StatusCode::NOT_FOUND {
+                absent_paths.lock().unwrap().insert(path);
+            }
+            response
+        }
+    };
+    axum::Router::new().fallback_service(ServeDir::new(directory)).layer(from_fn(cache_absence))
+}
+
+/// `history verify` exits with 5 at an absent record of the manifest's heights, and with 1 at an error.
+#[test]
+#[should_panic(expected = "known issue: a cached 404 counts as an absent record")]
+fn known_issue_cached_404_fails_a_true_store() {
+    let (directory, runtime) =
+        (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let path = StoragePath::from(directory.path().join("store"));
+    publish_chain(&path, "a", &TestChain { heights: 1..=64, snapshot_height: None, ..CHAIN })
+        .unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let url = format!("http://{}/store", listener.local_addr().unwrap());
+    let router = create_caching_router(directory.path());
+    runtime.spawn(async { axum::serve(listener, router).await });
+    let open_store =
+        || HistoryStore::from_url_with_revalidation(&url, CHAIN_ID, runtime.handle()).unwrap();
+    let read_block =
+        |store: HistoryStore| store.read_record(Height(65), RecordKind::Block, MAX_BYTES);
+    assert_eq!(read_block(open_store()).unwrap(), None);
+
+    publish_chain(&path, "a", &CHAIN).unwrap();
+    assert_eq!(open_store().read_manifest().unwrap().last_height, Height(128));
+    assert!(read_block(HistoryStore::new(path, CHAIN_ID)).unwrap().is_some());
+    assert!(
+        !matches!(read_block(open_store()), Ok(None)),
+        "known issue: a cached 404 counts as an absent record"
     );
 }
 

@@ -165,3 +165,23 @@ fn known_issue_largest_results_do_not_fit_beside_the_reference_state() {
         "results of {results_mib} MiB exceed the memory target"
     );
 }
+
+/// Each range of 256 IDs with a live item keeps a tree node in memory.
+#[test]
+#[should_panic(expected = "known issue: state_bytes omits the tree nodes")]
+fn known_issue_state_bytes_omit_the_tree_nodes_of_sparse_items() {
+    const LIVE_ITEM_COUNT: u32 = 64;
+    let [dense_bytes, sparse_bytes] = [1, 256].map(|stride| {
+        let mut builder = build_allocation();
+        for index in 0..256 * LIVE_ITEM_COUNT {
+            let is_live = index % stride == 0 && index / stride < LIVE_ITEM_COUNT;
+            builder.add_item(if is_live { build_item(0) } else { Item::BURNED });
+        }
+        builder.build(&build_parameters()).unwrap().get_summary().state_bytes
+    });
+    assert!(
+        sparse_bytes > dense_bytes,
+        "known issue: state_bytes omits the tree nodes: {sparse_bytes} for sparse items, and \
+         {dense_bytes} for dense ones"
+    );
+}

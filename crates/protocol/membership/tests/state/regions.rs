@@ -76,3 +76,23 @@ fn lowest_capacities_lose_their_roles_while_a_quorum_remains() {
     execute_operations(&mut chain, &[(4, 10), (6, 0)].map(set_capacity));
     assert_eq!(list_incapable_ids(chain.membership.get_role_candidates()), [4, 6]);
 }
+
+/// An undialable validator declares the capacity 0, and the state keeps a quorum capable.
+#[test]
+#[should_panic(expected = "known issue: undialable validators are candidates for roles")]
+fn known_issue_undialable_validators_above_a_third_get_roles() {
+    let (mut chain, undialable_ids) = (TestChain::new(7, create_parameters()), [0, 1, 2]);
+    let declarations = undialable_ids.map(|id| (id, ValidatorOperation::SetCapacity(Capacity(0))));
+    execute_operations(&mut chain, &declarations);
+    for id in undialable_ids {
+        assert_eq!(
+            chain.membership.get_declaration(ValidatorId(id)).unwrap().capacity,
+            Capacity(0)
+        );
+    }
+    let candidates = chain.membership.get_role_candidates();
+    assert!(
+        undialable_ids.iter().all(|&id| !candidates.is_capable(ValidatorId(id))),
+        "known issue: undialable validators are candidates for roles"
+    );
+}

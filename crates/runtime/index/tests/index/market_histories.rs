@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use crate::chain::TestChain;
 use crate::expectations::get_transaction;
-use crate::fixture::CHAIN_ID;
+use crate::fixture::{CHAIN_ID, build_draw};
 use crate::support::Node;
 
 /// In block 1, account 0 buys an item of account 1 for 0 units, and one of account 2 with a full commission.
@@ -117,6 +117,23 @@ fn histories_have_every_change_of_an_owner_and_every_prize_of_a_play() {
         }
     }
     assert!(change_count > 100 && prize_count > 20, "{change_count}, {prize_count}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the creator's history omits the returned item")]
+fn known_issue_history_omits_the_return_of_an_unsold_prize() {
+    const CLOSE_HEIGHT: u64 = 3;
+    let (chain, directory) = (TestChain::new(0), TempDir::new().unwrap());
+    let (node, creator, item) = (Node::start(&chain, directory.path()), AccountId(0), ItemId(0));
+    let get_owner = || chain.read_ledger().get_item(item).unwrap().owner.get_account();
+    let count_entries =
+        || node.read_list(Some(Height(1)), |index, page| index.read_history(creator, page)).len();
+    chain.execute_operations(&[(creator.0, build_draw(1, 5, CLOSE_HEIGHT, &[Prize::Item(item)]))]);
+    assert_eq!((get_owner(), count_entries()), (None, 1));
+
+    (0..=CLOSE_HEIGHT).for_each(|_| chain.execute_block(Vec::new()));
+    assert_eq!(get_owner(), Some(creator));
+    assert_eq!(count_entries(), 2, "known issue: the creator's history omits the returned item");
 }
 
 /// Removes the keys that the first release of protocol version 4 did not write, and returns their number.

@@ -59,6 +59,15 @@ fn drop_public_proposals(simulation: &mut Simulation, height: Height) {
     });
 }
 
+/// Returns a network whose validators have just started after a common outage of 20 s.
+fn create_restarted_network(config: &SimulationConfig) -> TestResult<Simulation> {
+    let (mut simulation, _) = start_network(config)?;
+    (0..VALIDATOR_COUNT).for_each(|index| simulation.apply_fault(Fault::Crash(index)));
+    simulation.run_for(Duration::from_secs(20))?;
+    (0..VALIDATOR_COUNT).for_each(|index| simulation.apply_fault(Fault::Start(index)));
+    Ok(simulation)
+}
+
 fn list_cases() -> impl Iterator<Item = (SimulationConfig, Obstacle)> {
     let obstacles = [Obstacle::SlowBatches, Obstacle::PausedProposers];
     let cases = obstacles.into_iter().flat_map(|obstacle| [(500, obstacle), (5000, obstacle)]);
@@ -83,16 +92,40 @@ fn launch_starts_its_lanes_within_three_blocks() -> TestResult {
 #[test]
 fn restart_of_every_validator_starts_the_lanes_within_three_blocks() -> TestResult {
     for (config, obstacle) in list_cases() {
-        let (mut simulation, _) = start_network(&config)?;
-        (0..VALIDATOR_COUNT).for_each(|index| simulation.apply_fault(Fault::Crash(index)));
-        simulation.run_for(Duration::from_secs(20))?;
-        (0..VALIDATOR_COUNT).for_each(|index| simulation.apply_fault(Fault::Start(index)));
+        let mut simulation = create_restarted_network(&config)?;
         let height = simulation.get_final_height().get_next();
         let block_count = count_blocks_without_lanes(&mut simulation, height, obstacle)?;
         assert!(block_count <= MAX_BLOCK_COUNT, "seed {}: {block_count} blocks", config.seed);
         simulation.run_until_recovered(TIMEOUT)?;
     }
     Ok(())
+}
+
+/// A standby term needs a final fence, and only the producers' fences reach the private ranks.
+#[test]
+#[should_panic(expected = "known issue: no lane starts")]
+fn known_issue_paused_proposers_and_producers_prevent_all_lanes_after_a_restart() {
+    const BLOCK_COUNT: usize = 10;
+    let mut simulation =
+        create_restarted_network(&SimulationConfig::new(0, VALIDATOR_COUNT)).unwrap();
+    let first_height = simulation.get_final_height().get_next();
+    let mut paused_indices = BTreeSet::new();
+    let has_lane = (first_height.0..).take(BLOCK_COUNT).map(Height).any(|height| {
+        let terms = simulation.get_lane_schedule().get_scheduled_terms();
+        let producer_indices =
+            BTreeSet::from_iter(terms.iter().map(|term| term.producer.0 as usize));
+        for &index in paused_indices.difference(&producer_indices) {
+            simulation.apply_fault(Fault::Resume(index));
+        }
+        producer_indices.iter().for_each(|&index| simulation.apply_fault(Fault::Suspend(index)));
+        paused_indices = producer_indices;
+        drop_public_proposals(&mut simulation, height);
+        run_to_height(&mut simulation, height).unwrap();
+        let header = &simulation.get_final_block(height).unwrap().block.header;
+        // The first block may have been prepared before the restart.
+        height > first_height && !header.lanes.is_empty()
+    });
+    assert!(has_lane, "known issue: no lane starts within {BLOCK_COUNT} blocks");
 }
 
 #[test]

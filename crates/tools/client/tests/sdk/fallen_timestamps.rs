@@ -63,3 +63,17 @@ async fn state_from_before_a_pause_corrects_a_slow_clock_after_it() {
         assert_eq!(client.get_state().await.is_ok(), is_current, "{timestamp_offset}");
     }
 }
+
+/// The state has the same times as one whose jump is held after a long pause.
+#[tokio::test]
+#[should_panic(expected = "known issue: the client accepts the replayed state")]
+async fn known_issue_client_without_a_stored_height_accepts_the_state_of_a_corrected_step() {
+    let chain = create_chain(5000);
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    // The true time is about to reach the timestamp of height 2, which fell at height 3.
+    produce_block_at(&chain, 5, -1800);
+    produce_block_at(&chain, -1700, -1700);
+    chain.lock().states.pop();
+    let height = client.get_state().await.map(|state| state.height);
+    assert_ne!(height, Ok(Height(2)), "known issue: the client accepts the replayed state");
+}
