@@ -13,7 +13,8 @@ use crate::environment::Environment;
 const MAX_LEAD_HEIGHT_COUNT: u64 = 2;
 
 struct Suspect {
-    /// The lowest `check_height` with which the peer has forwarded an invalid signature.
+    /// The lowest `check_height` with which the peer has forwarded an invalid signature. A distant
+    /// one counts only if there is no other.
     check_height: Height,
     /// That entry, unless `check_height` was distant.
     entry: Option<(TransactionId, Entry)>,
@@ -53,8 +54,12 @@ impl Suspects {
         // A validator's identity key never changes.
         let check_height =
             if matches!(entry, Entry::Validator(_)) { Height(0) } else { check_height };
-        if self.peers.get(&peer).is_none_or(|held| held.check_height > check_height) {
-            let entry = (!is_distant(env, check_height)).then_some((id, entry));
+        let entry = (!is_distant(env, check_height)).then_some((id, entry));
+        // Only a record with an entry can lead to a ban, so it replaces any record without one.
+        let is_preferred = |held: &Suspect| {
+            (entry.is_none(), check_height) < (held.entry.is_none(), held.check_height)
+        };
+        if self.peers.get(&peer).is_none_or(is_preferred) {
             self.peers.insert(peer, Suspect { check_height, entry });
         }
     }

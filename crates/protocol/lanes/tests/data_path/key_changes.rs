@@ -109,6 +109,19 @@ fn checks_one_forgery_of_a_peer_that_claims_a_distant_height() {
 }
 
 #[test]
+fn bans_a_forger_whose_earlier_forgery_had_a_distant_height() {
+    let mut network = Network::start(20);
+    let check_height = Height(network.height.0 + 3);
+    let mut forward_forgery = |salt| {
+        let entries = vec![forge_entry(create_entry(1, salt, 80))];
+        let producer = forward_entries(&mut network, check_height, entries);
+        network.run_for(2 * ROUND_INTERVAL);
+        network.nodes[&producer].banned_peers.len()
+    };
+    assert_eq!([forward_forgery(0), forward_forgery(1)], [0, 1]);
+}
+
+#[test]
 fn producer_drops_queued_entries_whose_key_has_changed() {
     const ENTRY_COUNT: usize = 400;
     let mut network = Network::start(20);
