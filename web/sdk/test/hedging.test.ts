@@ -87,3 +87,13 @@ test('a read of pages outlasts the read timeout, and still starts beside a slow 
   ]);
   expect(await runRead({ isPaged: true })).toMatchObject({ result: 1 });
 });
+
+test('a read of pages repeats a failed node beside a slow one, within the limit of attempts', async () => {
+  const { runRead } = simulateNodes([
+    { ...NEAR, endMs: 600_000 },
+    { ...NEAR, isFailure: true },
+  ]);
+  const { result, startTimesMs } = await runRead({ isPaged: true });
+  expect(result).toBe(0);
+  expect(startTimesMs.map((timeMs) => Math.floor(timeMs / 10_000))).toEqual([0, 1, 2, 3, 4, 5]);
+});

@@ -436,7 +436,10 @@ impl Endpoints {
                     && (running_attempts.is_empty()
                         || rotation.can_hedge(&running_attempts, read_timeout))
                 {
-                    let (endpoint_index, start_time) = rotation.schedule_attempt(&[]);
+                    let busy_indices = Vec::from_iter(
+                        running_attempts.iter().map(|attempt| attempt.endpoint_index),
+                    );
+                    let (endpoint_index, start_time) = rotation.schedule_attempt(&busy_indices);
                     running_attempts.push(ReadAttempt { endpoint_index, start_time });
                     results.push(run_attempt(endpoint_index, start_time));
                     request_count += 1;
@@ -568,8 +571,12 @@ impl Rotation<'_> {
         wait_until(self.next_attempt_time).await;
     }
 
+    fn count_eligible_endpoints(&self) -> usize {
+        self.is_excluded.iter().filter(|&&is_excluded| !is_excluded).count()
+    }
+
     fn has_read_attempts(&self) -> bool {
-        let endpoint_count = self.is_excluded.iter().filter(|&&is_excluded| !is_excluded).count();
+        let endpoint_count = self.count_eligible_endpoints();
         let max_attempt_count =
             (3 * endpoint_count).clamp(MIN_READ_ATTEMPT_COUNT, MAX_READ_ATTEMPT_COUNT);
         endpoint_count > 0 && (self.attempt_count as usize) < max_attempt_count
@@ -581,8 +588,14 @@ impl Rotation<'_> {
             attempt.start_time.elapsed() >= read_timeout / SLOW_ATTEMPT_COUNT
                 || self.is_hedged && self.endpoints.is_unresponsive(attempt)
         };
+        // Without a total timeout, one slow node could otherwise exclude all that have failed once.
+        let can_repeat_endpoint = || {
+            !self.has_timeout
+                && self.next_attempt_time.elapsed() >= read_timeout / SLOW_ATTEMPT_COUNT
+                && self.count_eligible_endpoints() > running_attempts.len()
+        };
         running_attempts.len() < MAX_CONCURRENT_ATTEMPT_COUNT
-            && self.is_tried.contains(&false)
+            && (self.is_tried.contains(&false) || can_repeat_endpoint())
             && running_attempts.iter().all(is_overdue)
     }
 
@@ -700,6 +713,25 @@ mod tests {
         };
         let endpoints = Endpoints::new(&config).unwrap();
         assert_eq!(endpoints.read_pages_from_index(config.read_timeout, read).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn read_of_pages_repeats_a_failed_node_beside_a_slow_one() {
+        let urls = vec!["http://node.invalid/slow".into(), "http://node.invalid/correct".into()];
+        let config = ClientConfig::new(urls, ChainId([0; 32]));
+        let (endpoints, attempt_count) = (Endpoints::new(&config).unwrap(), Mutex::new(0));
+        let read = async |node: &NodeClient| {
+            if node.get_endpoint().ends_with("slow") {
+                std::future::pending::<()>().await;
+            }
+            *attempt_count.lock() += 1;
+            match *attempt_count.lock() {
+                1 | 2 => Err(NodeError::Transport("set by the test".into())),
+                _ => Ok(()),
+            }
+        };
+        let result = endpoints.read_pages_from_index(config.read_timeout, |node| read(node));
+        assert_eq!(timeout(100 * config.read_timeout, result).await, Ok(Ok(())));
     }
 
     #[tokio::test]

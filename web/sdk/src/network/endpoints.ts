@@ -199,13 +199,17 @@ export class Endpoints {
     );
     try {
       for (;;) {
+        // Without a total timeout, one slow node could otherwise exclude all that have failed once.
+        const hasHedgeNode =
+          rotation.hasUntriedNodes ||
+          (isPaged && rotation.canRepeatNode(attempts.busyNodes, timeoutMs / SLOW_ATTEMPT_COUNT));
         if (
           rotation.hasNodes &&
           rotation.attemptCount < maxAttemptCount &&
           missingCount < MAX_CONFIRMATION_COUNT &&
-          (attempts.isEmpty || (attempts.canHedge && rotation.hasUntriedNodes))
+          (attempts.isEmpty || (attempts.canHedge && hasHedgeNode))
         ) {
-          attempts.startAttempt(rotation.scheduleAttempt([]));
+          attempts.startAttempt(rotation.scheduleAttempt(attempts.busyNodes));
         }
         if (attempts.isEmpty) {
           if (missingCount === 0 && rotation.restoreNodes()) continue;
@@ -341,6 +345,14 @@ export class Rotation {
 
   get hasUntriedNodes(): boolean {
     return this.#untriedNodes.length > 0;
+  }
+
+  /** Returns whether a node is not in `busyNodes`, and the backoff has ended `intervalMs` ago. */
+  canRepeatNode(busyNodes: readonly Endpoint[], intervalMs: number): boolean {
+    return (
+      performance.now() >= this.#nextAttemptTimeMs + intervalMs &&
+      this.#nodes.some((node) => !busyNodes.includes(node))
+    );
   }
 
   /** Removes the selected `node`, which cannot serve the call. Its attempt does not count. */

@@ -29,6 +29,10 @@ export class ReadAttempts<Node extends NodeClient, T> {
     return this.#attempts.length === 0;
   }
 
+  get busyNodes(): Node[] {
+    return this.#attempts.map(({ node }) => node);
+  }
+
   /** Whether an attempt may start in addition to the running ones. */
   get canHedge(): boolean {
     const isOverdue = (attempt: ReadAttempt<Node, T>) =>
