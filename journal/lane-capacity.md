@@ -59,3 +59,13 @@ That change is not confirmed on real processes. The only later runs, at `70d729b
 ## Cost
 
 The first estimate can be half of the real capacity, which then takes about four heights to return. A faulty producer ignores the capacity, and can still fill its window. Retries drain more slowly, so more of a large burst expires. In the simulator, whose clients submit to five nodes at once and mark no retry, saturated hosts still had up to 1.39 entries for each receipt. An entry waits twice as long for a full lane before it tries another.
+
+## Open limits
+
+Each has a `known_issue_` test, which is expected to fail.
+
+| Test | Result |
+| --- | --- |
+| `saturated_hosts_do_not_recover_within_30_s_after_a_burst` | At a usual CPU load of 97%, the p99 is 25.5 s instead of 2.4 s, and 16% of new transactions become final. |
+| `faulty_producers_ignore_the_capacity` | Two producers cause a height of 17.7 s with 5 s rounds. A first form of the test averaged two early heights, and missed it: heights are timely while the proposers have not yet verified the batches. |
+| `false_backlog_flags_limit_the_correct_lanes` | 14% of the entries become final in time, and all without the flags. |

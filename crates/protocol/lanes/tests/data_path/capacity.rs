@@ -14,7 +14,7 @@ use crate::node::create_entry;
 const CAPACITY: u32 = 400;
 
 /// Starts nodes whose speeds differ by up to a quarter from the median.
-fn start_busy_nodes(node_count: u32, round_interval: Duration) -> Clients {
+pub fn start_busy_nodes(node_count: u32, round_interval: Duration) -> Clients {
     let mut clients = Clients::start(node_count, round_interval, 100);
     clients.network.has_replay_check = true;
     for (id, node) in &mut clients.network.nodes {
@@ -23,7 +23,7 @@ fn start_busy_nodes(node_count: u32, round_interval: Duration) -> Clients {
     clients
 }
 
-fn find_longest_height(clients: &Clients) -> Duration {
+pub fn find_longest_height(clients: &Clients) -> Duration {
     let times = Vec::from_iter(clients.network.block_times.iter().chain([&clients.network.time]));
     times.windows(2).map(|pair| *pair[1] - *pair[0]).max().unwrap()
 }

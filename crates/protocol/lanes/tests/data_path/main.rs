@@ -8,6 +8,7 @@ mod dissemination;
 mod faulty_producers;
 mod incidents;
 mod key_changes;
+mod known_issues;
 mod mempool;
 mod network;
 mod node;

@@ -202,6 +202,25 @@ fn heights_end_by_view_3_and_transactions_execute_while_no_lane_message_arrives(
     Ok(())
 }
 
+/// Every validator is correct and every consensus message arrives, so no height needs a recovery view.
+#[test]
+#[should_panic(expected = "known issue: lost lane messages cause a recovery view")]
+fn known_issue_heights_last_until_view_3_while_no_lane_message_arrives() {
+    let mut config = SimulationConfig::new(8, 7);
+    config.parameters.round_interval_ms = 10;
+    let (mut simulation, height) = start_network(&config).unwrap();
+    drop_messages(&mut simulation, &[MessageClass::Lane]);
+    restart_nodes(&mut simulation, 0..7);
+    for height in (height.0..=height.0 + 20).map(Height) {
+        run_to_height(&mut simulation, height).unwrap();
+        let view = simulation.get_final_block(height).unwrap().certificate.vote.view;
+        assert!(
+            view < View(3),
+            "known issue: lost lane messages cause a recovery view: height {height}, {view:?}"
+        );
+    }
+}
+
 /// The first block holds the restart fences. A chain with a genesis of version 2 needs no signal for this.
 #[test]
 fn second_block_after_a_mass_restart_names_every_lane() -> TestResult {

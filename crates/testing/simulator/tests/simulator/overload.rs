@@ -12,14 +12,24 @@ const MAX_RECOVERY_SECONDS: u64 = 30;
 /// Returns the reports of the usual load, of `disturbance`, and of the usual load once
 /// [`MAX_RECOVERY_SECONDS`] have passed after that.
 fn measure_recovery(seed: u64, disturbance: LoadPhase) -> TestResult<[PhaseReport; 3]> {
+    measure_recovery_on_hosts(seed, 0.125, USUAL_RATE, disturbance)
+}
+
+/// Returns [`measure_recovery`] for hosts with `cores_per_node` and a usual load of `usual_rate`.
+fn measure_recovery_on_hosts(
+    seed: u64,
+    cores_per_node: f64,
+    usual_rate: u32,
+    disturbance: LoadPhase,
+) -> TestResult<[PhaseReport; 3]> {
     let study = LoadStudy {
         seed,
         validator_count: 24,
         round_interval: Duration::from_millis(500),
-        hosts: SharedHosts { node_count: 24, cores_per_node: 0.125 },
+        hosts: SharedHosts { node_count: 24, cores_per_node },
     };
     let [before, recovery, after] =
-        [8, MAX_RECOVERY_SECONDS, 8].map(|seconds| create_phase(seconds, USUAL_RATE, &[]));
+        [8, MAX_RECOVERY_SECONDS, 8].map(|seconds| create_phase(seconds, usual_rate, &[]));
     let reports = study.measure_phases(&[before, disturbance, recovery, after])?;
     Ok([0, 1, 3].map(|index| reports[index].clone()))
 }
@@ -52,4 +62,17 @@ fn usual_latency_returns_within_30_s_after_an_attack() -> TestResult {
     check_recovery(&before, &after);
     assert!(attack.final_fraction == 1.0, "{attack:?}");
     Ok(())
+}
+
+/// The usual load takes over 90% of the CPU time, and all of it becomes final.
+#[test]
+#[should_panic(expected = "known issue: the p99 stays high on saturated hosts")]
+fn known_issue_saturated_hosts_do_not_recover_within_30_s_after_a_burst() {
+    let [before, _, after] =
+        measure_recovery_on_hosts(0, 0.05, 400, create_phase(20, 6000, &[])).unwrap();
+    assert!(before.final_fraction == 1.0 && before.cpu_load > 0.9, "{before:?}");
+    assert!(
+        after.final_fraction == 1.0 && after.final_time.p99 <= before.final_time.p99 * 3 / 2,
+        "known issue: the p99 stays high on saturated hosts: {before:?} became {after:?}"
+    );
 }
