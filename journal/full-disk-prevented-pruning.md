@@ -4,6 +4,6 @@ Two models testing capacity filled a pruning node's disk, and restarted it with 
 
 A start now applies the retention before it writes anything, even the safety log. The index and the publisher have not stated their positions at that point, so it removes only enough to free 512 MiB and the size of two snapshots, and keeps every snapshot with the blocks above it. On such a disk it can cost a publisher its oldest unpublished blocks, as the running node's reserve of 4 GiB already does.
 
-The node still deletes only what a retention setting names, so a disk that is smaller than `retained_bytes` still fills. One of the two reproductions lowers only `retained_bytes`, with rounds of 200 ms, where the default `retained_blocks` of 3,200 alone exceeds its disk. That node still exits until this setting is lowered too. Letting `retained_bytes` override that default would have changed what devnets retain.
+The node still deletes only what a retention setting names, so a disk that is smaller than `retained_bytes` still fills. One of the two reproductions lowers only `retained_bytes`, with rounds of 200 ms, where the default `retained_blocks` of 3,200 alone exceeds its disk. The first fix left that node exiting, because an unconditional precedence of `retained_bytes` would have changed what devnets retain. A start on a full disk now lowers that default to 128 heights, which receipt lookups need, for the life of the process. An explicit `retained_blocks` stays. If a later start finds enough free space, the usual default returns, and can fill the disk once more.
 
-`full_disk_is_pruned_to_the_retention_before_a_start` tests it.
+`full_disk_is_pruned_to_the_retention_before_a_start` and `full_disk_lowers_only_the_default_of_retained_blocks` test it.

@@ -55,7 +55,8 @@ pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
 pub use self::store::{BlockArchive, Manifest, ManifestFile};
 pub use self::stored_chain::{
-    HistoryReader, PublishedArchive, SnapshotLeases, StoredChain, VerifiedSnapshot, prune_full_disk,
+    HistoryReader, PublishedArchive, SnapshotLeases, StoredChain, VerifiedSnapshot, is_disk_full,
+    prune_full_disk,
 };
 pub use self::upgrade::{
     PreparedUpgrade, UpgradeReport, UpgradeTrust, check_upgrade, has_node_data, needs_upgrade,

@@ -41,7 +41,7 @@ pub(super) fn recover_state(
             }
         };
     let base_height = state.tip.height;
-    record_interrupted_installation(store, base_height)?;
+    store.recover_installation(base_height)?;
     index_recent_results(store, &mut state);
     replay_blocks(rules, store, &mut state, Some(certificates), plays, |block, is_stored| {
         if !is_stored {
@@ -75,16 +75,6 @@ pub(super) fn recover_state(
     }
     tracing::info!(base_height = base_height.0, height = height.0, "recovered the chain");
     Ok(state)
-}
-
-/// Only a peer's snapshot is above both logs, and only until its installation has extended them.
-fn record_interrupted_installation(store: &Store, base_height: Height) -> Result<(), ChainError> {
-    let last_heights = [&store.logs.blocks, &store.logs.results]
-        .map(|log| log.get_range().map_or(0, |range| *range.end()));
-    if last_heights.iter().all(|&height| height < base_height.0) {
-        store.manifest.edit_fields(|manifest| manifest.installed_height = base_height)?;
-    }
-    Ok(())
 }
 
 /// Finds the records that were never stored, such as those below a peer's snapshot, among the heights

@@ -211,8 +211,9 @@ impl Drop for ChainWriter {
 fn replace_state(chain: &Chain, snapshot: VerifiedSnapshot) -> Result<(), ChainError> {
     let (store, height) = (&chain.stored.store, snapshot.get_height());
     store.sync_results()?;
+    store.begin_installation()?;
     snapshot.download.finish()?;
-    store.manifest.edit_fields(|manifest| manifest.installed_height = height)?;
+    store.finish_installation(height)?;
     store.extend_logs(height, &snapshot.state.history)?;
 
     let state = Arc::new(snapshot.state);

@@ -200,8 +200,12 @@ impl NodeOptions {
     }
 
     /// Long rounds do not lower the default, because receipt lookups span a fixed number of blocks.
-    pub(crate) fn get_retained_block_count(&self, parameters: &Parameters) -> u64 {
-        let scaled_count = parameters.scale_period(REFERENCE_RETAINED_BLOCK_COUNT);
+    /// On a full disk the default is only that number, so that `retained_bytes` can free space.
+    pub fn get_retained_block_count(&self, parameters: &Parameters, is_disk_full: bool) -> u64 {
+        let scaled_count = match is_disk_full {
+            true => 0,
+            false => parameters.scale_period(REFERENCE_RETAINED_BLOCK_COUNT),
+        };
         self.retained_blocks.unwrap_or(scaled_count.max(REFERENCE_RETAINED_BLOCK_COUNT))
     }
 

@@ -71,17 +71,19 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     check_upgrade(&genesis, &options.data_directory)?;
     let admission_pool =
         Arc::new(build_pool("admission", pool_sizes.admission, CLIENT_NICE_INCREMENT)?);
+    let free_bytes = crate::history_threads::read_free_bytes(&options.data_directory);
+    let is_disk_full = dervanta_chain::is_disk_full(&options.data_directory, free_bytes);
     let chain_options = ChainOptions {
         clock: SystemClock::create_shared(),
         data_directory: options.data_directory.clone(),
         is_archive: options.archive,
         snapshot_interval: options.get_snapshot_interval(&genesis.header.parameters),
-        retained_block_count: options.get_retained_block_count(&genesis.header.parameters),
+        retained_block_count: options
+            .get_retained_block_count(&genesis.header.parameters, is_disk_full),
         retained_bytes: options.get_retained_bytes(),
         rules,
         verification_pool: admission_pool,
     };
-    let free_bytes = crate::history_threads::read_free_bytes(&options.data_directory);
     if let Err(error) =
         dervanta_chain::prune_full_disk(&genesis.chain_id, &chain_options, free_bytes)
     {

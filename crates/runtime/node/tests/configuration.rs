@@ -86,6 +86,17 @@ fn flags_replace_keys_and_only_paths_in_the_file_are_relative_to_it() {
 }
 
 #[test]
+fn full_disk_lowers_only_the_default_of_retained_blocks() {
+    let directory = TempDir::new().unwrap();
+    let parameters = dervanta_types::Parameters { round_interval_ms: 200, ..Default::default() };
+    for (flags, expected) in [(&[][..], [3200, 128]), (&["--retained-blocks=500"], [500, 500])] {
+        let options = resolve_options(directory.path(), REQUIRED_KEYS, flags).unwrap();
+        let get_count = |is_disk_full| options.get_retained_block_count(&parameters, is_disk_full);
+        assert_eq!([false, true].map(get_count), expected);
+    }
+}
+
+#[test]
 fn accepts_a_byte_order_mark_and_crlf() {
     let directory = TempDir::new().unwrap();
     let text = format!("\u{feff}{}", REQUIRED_KEYS.replace('\n', "\r\n"));

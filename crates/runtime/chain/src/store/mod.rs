@@ -3,6 +3,7 @@
 mod archive;
 mod checksummed_file;
 mod draw_index;
+mod installation;
 mod leaves;
 mod links;
 mod manifest;

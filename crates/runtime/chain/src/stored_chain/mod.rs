@@ -32,7 +32,7 @@ pub use self::history_proofs::HistoryReader;
 pub use self::leases::SnapshotLeases;
 use self::loaded_results::LoadedResults;
 use self::pruning::RetentionHolds;
-pub use self::pruning::prune_full_disk;
+pub use self::pruning::{is_disk_full, prune_full_disk};
 pub use self::published::PublishedArchive;
 use self::published::PublishedHistory;
 pub(crate) use self::published::PublishedReader;

@@ -1,5 +1,7 @@
 //! Collects the inputs of retention, and carries out its plan.
 
+use std::path::Path;
+
 use dervanta_storage::{HeightLog, SnapshotStore, StoragePath};
 use dervanta_types::{ChainId, Height};
 
@@ -28,6 +30,19 @@ pub(crate) struct RetentionHolds {
     index_lag: Option<IndexLag>,
 }
 
+/// Returns whether the `free_bytes` of a disk do not suffice for a start and the next snapshot.
+pub fn is_disk_full(data_directory: &Path, free_bytes: u64) -> bool {
+    SnapshotStore::open_read_only(StoragePath::from(data_directory).join("snapshots"))
+        .is_ok_and(|snapshots| compute_start_deficit(&snapshots, free_bytes) > 0)
+}
+
+/// Returns 0 without a snapshot, because no block can be pruned then.
+fn compute_start_deficit(snapshots: &SnapshotStore, free_bytes: u64) -> u64 {
+    let Some(&height) = snapshots.list_heights().last() else { return 0 };
+    let snapshot_bytes = snapshots.read_manifest(height).unwrap_or_default().size_bytes;
+    (START_FREE_BYTES + 2 * snapshot_bytes).saturating_sub(free_bytes)
+}
+
 /// Applies the retention of `options` without writing, if the `free_bytes` of a pruning node's disk
 /// do not suffice for its next snapshot. It removes only as many of the oldest blocks and results as
 /// that needs, since the publisher and the index have yet to state what they lack.
@@ -39,9 +54,7 @@ pub fn prune_full_disk(
     let directory = StoragePath::from(&options.data_directory);
     let snapshots = SnapshotStore::open_read_only(directory.join("snapshots"))?;
     let snapshot_heights = Vec::from_iter(snapshots.list_heights().into_iter().map(Height));
-    let Some(newest_height) = snapshot_heights.last() else { return Ok(()) };
-    let snapshot_bytes = snapshots.read_manifest(newest_height.0).unwrap_or_default().size_bytes;
-    let deficit_bytes = (START_FREE_BYTES + 2 * snapshot_bytes).saturating_sub(free_bytes);
+    let deficit_bytes = compute_start_deficit(&snapshots, free_bytes);
     if options.is_archive || deficit_bytes == 0 {
         return Ok(());
     }

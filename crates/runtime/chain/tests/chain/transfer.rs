@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 
 use dervanta_chain::{
-    ChainError, ChainRuntime, VerifiedSnapshot, open_chain_with, prune_full_disk,
+    ChainError, ChainRuntime, VerifiedSnapshot, is_disk_full, open_chain_with, prune_full_disk,
 };
 use dervanta_crypto::{Hash, Sampler, hash_bytes};
 use dervanta_log_capture::capture_events;
@@ -165,6 +165,22 @@ async fn installation_that_stops_before_its_manifest_still_raises_oldest_height(
 }
 
 #[tokio::test]
+async fn logs_that_end_below_the_own_snapshot_do_not_raise_oldest_height() {
+    let mut fixture = Fixture::new();
+    (fixture.options.is_archive, fixture.options.retained_block_count) = (false, 1000);
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(45);
+    node.stop_node().await;
+    for log_name in ["blocks", "results"] {
+        fs::remove_file(fixture.get_data_path(&format!("{log_name}/{:020}.segment", 33))).unwrap();
+    }
+    let node = fixture.start_node().await;
+    assert_eq!(node.chain.head.get_height(), Height(40));
+    assert_eq!(node.chain.stored.get_oldest_height(), Height(1));
+    assert!(node.chain.stored.get_importable_heights().contains(&33));
+}
+
+#[tokio::test]
 async fn full_disk_is_pruned_to_the_retention_before_a_start() {
     let mut fixture = Fixture::new();
     (fixture.options.is_archive, fixture.options.retained_block_count) = (false, 1000);
@@ -175,6 +191,8 @@ async fn full_disk_is_pruned_to_the_retention_before_a_start() {
         prune_full_disk(&fixture.genesis.chain_id, &fixture.options, free_bytes).unwrap();
         HeightLog::open_read_only(fixture.get_data_path("blocks")).unwrap().get_range().unwrap()
     };
+    let directory = &fixture.options.data_directory;
+    assert_eq!([0, u64::MAX].map(|bytes| is_disk_full(directory, bytes)), [true, false]);
     assert_eq!(prune_disk(&fixture, 0), 1..=100);
     fixture.options.retained_block_count = 1;
     assert_eq!(prune_disk(&fixture, u64::MAX), 1..=100);
