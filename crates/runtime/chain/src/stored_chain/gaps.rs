@@ -1,6 +1,6 @@
 //! The final heights whose records the node should hold, but does not.
 //!
-//! These are the damaged heights of a log, and on an archive also those below its range.
+//! These are the damaged heights of a log, and those below its range that the node retains.
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
@@ -124,9 +124,11 @@ impl StoredChain {
     /// Returns the heights up to the tip that are missing from `log`.
     pub(crate) fn get_missing_heights(&self, log: &HeightLog) -> HeightSet {
         let mut heights = log.get_damaged_heights();
-        if let Some(range) = log.get_range().filter(|range| self.is_archive() && *range.start() > 1)
-        {
-            heights.insert(1..=range.start() - 1);
+        // Pruning removes the blocks first, so this order never counts a pruned record as missing.
+        let range = log.get_range();
+        let min_height = if self.is_archive() { 1 } else { self.get_oldest_height().0.max(1) };
+        if let Some(range) = range.filter(|range| *range.start() > min_height) {
+            heights.insert(min_height..=range.start() - 1);
         }
         heights.remove(self.head.get_height().get_next().0..=u64::MAX);
         heights

@@ -28,13 +28,8 @@ impl StoredChain {
 
     /// Returns the retained heights whose results a pruning node has lost.
     fn find_lost_retained_heights(&self) -> HeightSet {
-        let log = &self.store.logs.results;
-        let (mut heights, oldest_height) =
-            (self.get_missing_heights(log), self.get_oldest_height());
-        if let Some(range) = log.get_range().filter(|range| *range.start() > oldest_height.0) {
-            heights.insert(oldest_height.0..=range.start() - 1);
-        }
-        heights.remove(0..=oldest_height.0.saturating_sub(1));
+        let mut heights = self.get_missing_results_heights();
+        heights.remove(0..=self.get_oldest_height().0.saturating_sub(1));
         heights
     }
 

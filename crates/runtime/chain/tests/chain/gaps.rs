@@ -546,3 +546,25 @@ async fn finds_a_receipt_whose_expiry_block_is_lost_or_states_a_false_inclusion_
         assert_eq!(result.receipt_proof.unwrap().receipt.leaf.transaction_id, query[0].id);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruning_node_repairs_its_first_history_segment() {
+    let mut fixture = Fixture::new();
+    (fixture.options.is_archive, fixture.options.retained_block_count) = (false, 1000);
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(100);
+    let read_record = |height| node.chain.stored.read_history_record(Height(height)).unwrap();
+    let records = Vec::from_iter((1..=32).map(read_record));
+    node.stop_node().await;
+    fs::remove_file(fixture.get_data_path(&format!("history/{:020}.segment", 1))).unwrap();
+
+    let node = fixture.start_node().await;
+    let stored = &node.chain.stored;
+    stored.find_lost_records();
+    assert_eq!(stored.get_oldest_height(), Height(1));
+    for record in records.iter().rev() {
+        assert_eq!(stored.list_repairable_history_heights(), [record.get_height()]);
+        assert!(stored.repair_history_record(record).unwrap());
+    }
+    assert_eq!(stored.list_repairable_history_heights(), []);
+}
