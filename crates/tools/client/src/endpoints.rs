@@ -730,7 +730,7 @@ mod tests {
                 _ => Ok(()),
             }
         };
-        let result = endpoints.read_pages_from_index(config.read_timeout, |node| read(node));
+        let result = endpoints.read_pages_from_index(config.read_timeout, read);
         assert_eq!(timeout(100 * config.read_timeout, result).await, Ok(Ok(())));
     }
 
