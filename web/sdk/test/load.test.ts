@@ -7,12 +7,13 @@ import { Sender } from '../src/calls/sender.js';
 import type { ChainView } from '../src/chain-view.js';
 import { isSignatureValid } from '../src/crypto/bls.js';
 import { requireField } from '../src/errors.js';
-import type { Endpoints } from '../src/network/endpoints.js';
+import { Endpoints } from '../src/network/endpoints.js';
 import { NodeClient } from '../src/network/node-client.js';
 import { MAX_PAGE_SIZE } from '../src/paged-list.js';
 import { fetchStatement } from '../src/reads/statements.js';
 import { CERTIFIED_STATE } from '../src/schema/chain.js';
 import { GENESIS } from '../src/schema/genesis.js';
+import { waitUntil } from '../src/timing.js';
 import { Wallet } from '../src/wallet.js';
 import { answerWithError, startProxy } from './support/proxy.js';
 import { VECTORS } from './support/vectors.js';
@@ -67,28 +68,64 @@ test('a queued call fixes its expiry when its precheck starts', async () => {
   expect(Math.max(...expiries) - Math.min(...expiries)).toBeGreaterThan(128);
 });
 
-test('a call beyond 384 unfinished ones builds its transaction once one of them ends', async () => {
-  const { reader, state } = createReader();
-  const sender = new Sender(reader);
-  const endSends: (() => void)[] = [];
-  const send = vi
-    .spyOn(sender, 'sendTransaction')
-    .mockImplementation(
-      (transaction) =>
-        new Promise((resolve) => endSends.push(() => resolve({ transaction } as never))),
+test.each([
+  { maxCount: 128, isAdmitted: false },
+  { maxCount: 768, isAdmitted: true },
+])(
+  'a call beyond $maxCount unfinished ones builds its transaction once one of them ends',
+  async ({ maxCount, isAdmitted }) => {
+    const { reader, state } = createReader();
+    const sender = new Sender(reader);
+    const endSends: (() => void)[] = [];
+    const send = vi
+      .spyOn(sender, 'sendTransaction')
+      .mockImplementation((transaction, _, onAdmission) => {
+        if (isAdmitted) onAdmission?.();
+        return new Promise((resolve) => endSends.push(() => resolve({ transaction } as never)));
+      });
+    const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
+    const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
+    const calls = Array.from({ length: maxCount + 1 }, () =>
+      sender.executeSteps(steps, { precheck: false }),
     );
+    const waitForSends = (count: number) =>
+      vi.waitFor(() => expect(send).toHaveBeenCalledTimes(count), { timeout: 100_000 });
+    await waitForSends(maxCount);
+    state.certificate.statement.height += 7;
+    endSends[0]?.();
+    await waitForSends(maxCount + 1);
+    for (const endSend of endSends) endSend();
+    const expiries = (await Promise.all(calls)).map(({ transaction }) => transaction.body.expiry);
+    expect(Math.max(...expiries) - Math.min(...expiries)).toBe(7);
+  },
+);
+
+test('a call that awaits its outcome after an admission delays no further call', async () => {
+  const { reader, state } = createReader();
+  const controllers = Array.from({ length: 385 }, () => new AbortController());
+  const submissions = new Set<string>();
+  const fetchMock = vi.spyOn(globalThis, 'fetch').mockImplementation(async (_, options) => {
+    const { transactions } = JSON.parse(options?.body as string) as { transactions?: string[] };
+    // No poll has an answer.
+    if (!transactions) await waitUntil(Infinity, options?.signal ?? undefined);
+    for (const transaction of transactions ?? []) submissions.add(transaction);
+    return Response.json({ height: 1_000_000, results: [{ status: 'pending' }] });
+  });
+  const endpoints = new Endpoints({ endpoints: ['http://node.invalid'] });
+  vi.spyOn(endpoints, 'readWithFailover').mockResolvedValue(state);
+  const sender = new Sender(new Reader(reader.view, endpoints));
   const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
   const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
-  const calls = Array.from({ length: 385 }, () => sender.executeSteps(steps, { precheck: false }));
-  const waitForSends = (count: number) =>
-    vi.waitFor(() => expect(send).toHaveBeenCalledTimes(count), { timeout: 100_000 });
-  await waitForSends(384);
-  state.certificate.statement.height += 7;
-  endSends[0]?.();
-  await waitForSends(385);
-  for (const endSend of endSends) endSend();
-  const expiries = (await Promise.all(calls)).map(({ transaction }) => transaction.body.expiry);
-  expect(Math.max(...expiries) - Math.min(...expiries)).toBe(7);
+  const calls = controllers.map(({ signal }) =>
+    sender.executeSteps(steps, { precheck: false, timeoutMs: Infinity, signal }),
+  );
+  try {
+    await vi.waitFor(() => expect(submissions.size).toBe(385), { timeout: 100_000 });
+  } finally {
+    for (const controller of controllers) controller.abort();
+    await Promise.allSettled(calls);
+    fetchMock.mockRestore();
+  }
 });
 
 test('checks a valid signature once, and accepts no other from the cache', () => {

@@ -68,8 +68,10 @@ const EXECUTE_OPTION_KEYS = { ...SIGN_OPTION_KEYS, timeoutMs: true, precheck: tr
 
 /** In an overload, thousands of reads at once would all time out. */
 const MAX_CONCURRENT_PRECHECK_COUNT = 128;
-/** Calls that build a transaction or await its outcome. More would exhaust 1,024 descriptors. */
-const MAX_CONCURRENT_EXECUTION_COUNT = 384;
+/** Calls that build a transaction or await its admission. Each needs its own connections. */
+const MAX_CONCURRENT_SUBMISSION_COUNT = 128;
+/** Also the calls that await their outcome, for a round. With more, a burst starves its polls. */
+const MAX_CONCURRENT_EXECUTION_COUNT = 768;
 const MAX_REFUSED_SENDER_COUNT = 4096;
 /** A transaction is built on a known state only if its validity is this multiple of the state's age. */
 const MIN_VALIDITY_TO_AGE_RATIO = 4;
@@ -78,6 +80,7 @@ export class Sender {
   readonly #precheckPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
   /** A call takes one before it fixes its expiry, so that a queue does not consume its validity. */
   readonly #buildPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
+  readonly #submissionPermits = new Semaphore(MAX_CONCURRENT_SUBMISSION_COUNT);
   readonly #executionPermits = new Semaphore(MAX_CONCURRENT_EXECUTION_COUNT);
   readonly #pacing: Pacing;
   /** The senders of which a transaction has expired after a refusal, and none has passed a check since. */
@@ -131,10 +134,11 @@ export class Sender {
     transactions: readonly Transaction[],
     options: SignedSendOptions,
     maxChunkLength?: number,
+    onAdmission?: () => void,
   ): Promise<SendResult[]> {
     const { view, endpoints } = this.reader;
     const results = await sendTransactions(
-      { view, endpoints, pacing: this.#pacing },
+      { view, endpoints, pacing: this.#pacing, onAdmission },
       transactions,
       options,
       maxChunkLength,
@@ -147,15 +151,20 @@ export class Sender {
     return Promise.all(results.map((result) => confirmExpiry(this.reader, result, options)));
   }
 
-  async sendTransaction(transaction: Transaction, options: SignedSendOptions): Promise<SendResult> {
-    const [result] = await this.sendTransactions([transaction], options);
+  async sendTransaction(
+    transaction: Transaction,
+    options: SignedSendOptions,
+    onAdmission?: () => void,
+  ): Promise<SendResult> {
+    const [result] = await this.sendTransactions([transaction], options, undefined, onAdmission);
     return result as SendResult;
   }
 
   async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
     options = copyOptions(options, EXECUTE_OPTION_KEYS);
     let error = undefined as PredictedFailure | undefined;
-    let releasePermit = undefined as (() => void) | undefined;
+    let releaseExecution = undefined as (() => void) | undefined;
+    let releaseSubmission = undefined as (() => void) | undefined;
     try {
       const transaction = await this.#createTransaction(
         steps,
@@ -164,15 +173,23 @@ export class Sender {
           error = await this.findPersistentFailure(body, parties, options);
         },
         async () => {
-          releasePermit ??= await this.#executionPermits.acquirePermit(options.signal);
+          releaseExecution ??= await this.#executionPermits.acquirePermit(options.signal);
+          releaseSubmission ??= await this.#submissionPermits.acquirePermit(options.signal);
         },
       );
       const signedChainId = this.reader.view.keys.chainId;
-      if (!error) return await this.sendTransaction(transaction, { ...options, signedChainId });
+      if (!error) {
+        return await this.sendTransaction(
+          transaction,
+          { ...options, signedChainId },
+          releaseSubmission,
+        );
+      }
       const id = computeTransactionId(signedChainId, transaction.body);
       return { id, chainId: signedChainId, transaction, status: 'refused', error };
     } finally {
-      releasePermit?.();
+      releaseSubmission?.();
+      releaseExecution?.();
     }
   }
 

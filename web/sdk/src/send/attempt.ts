@@ -21,6 +21,8 @@ export interface SendContext {
   view: ChainView;
   endpoints: Endpoints;
   pacing: Pacing;
+  /** Called whenever a node has accepted or refused every transaction of a submission. */
+  onAdmission?: (() => void) | undefined;
 }
 
 /** What an attempt needs from its chunk. Times are values of `performance.now()`. */
@@ -152,6 +154,7 @@ export class Attempt {
     this.owner.recordOverload(overloadedEntries);
     const failure = admissions.find((admission) => admission.type === 'failed');
     if (failure) endpoints.recordFailure(node, failure.error);
+    else this.owner.context.onAdmission?.();
     return { refusedEntries, claimsOutcome };
   }
 
