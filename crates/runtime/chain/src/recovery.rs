@@ -21,9 +21,6 @@ use super::store::{BlockArchive, Store, write_marker};
 use super::{AppliedBlock, ChainError, ChainState};
 use crate::genesis::Genesis;
 
-/// A replay computes a state root after this many transactions, which bounds its write sets.
-const MAX_UNHASHED_TRANSACTION_COUNT: usize = 500_000;
-
 pub(super) fn recover_state(
     genesis: &Genesis,
     rules: &Rules,
@@ -210,7 +207,7 @@ fn replay_blocks(
     let certified_height = find_certified_height(store, &[state.tip.height.0, last_height.0]);
     let stored_height = certificates.as_deref().and_then(CertificateRecovery::get_stored_height);
     let is_root_unused = |height| Some(height) < certified_height && Some(height) != stored_height;
-    let (mut next_block, mut unhashed_count) = (read_next_block(store, state)?, 0);
+    let mut next_block = read_next_block(store, state)?;
     while let Some(block) = next_block {
         rules.check_next_block(state)?;
         if let Some(certificates) = &mut certificates {
@@ -222,7 +219,6 @@ fn replay_blocks(
         }
         let applied_block = state.execute_block(rules, &block.block);
         state.replicated.tip.certificate = Some(block.certificate);
-        unhashed_count += applied_block.results.receipts.len();
 
         // The next header confirms the execution before its results can replace the stored ones.
         let is_stored = store.has_results(&applied_block);
@@ -231,11 +227,9 @@ fn replay_blocks(
         if !is_stored
             || has_recent_plays
             || !is_root_unused(height)
-            || unhashed_count >= MAX_UNHASHED_TRANSACTION_COUNT
             || next_block.as_ref().is_none_or(|next| state.needs_roots(&next.block.header))
         {
             state.replicated.update_roots();
-            unhashed_count = 0;
         }
         next_block.iter().try_for_each(|block| check_next_block(state, block))?;
         if has_recent_plays {
