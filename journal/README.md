@@ -593,3 +593,12 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [volunteers-under-slowness](volunteers-under-slowness.md): Slowness recruited volunteers without bound.
 - [web-market-review](web-market-review.md): Three client faults that a review of the market found.
 - [where-the-time-goes-at-ff5317c1](where-the-time-goes-at-ff5317c1.md): Where the time goes at 10,000 validators: `ff5317c1`.
+- [bursts-of-calls](bursts-of-calls.md): A burst of calls repeated one read, and queued purchases expired.
+- [cancelled-subscription](cancelled-subscription.md): A cancelled `receive_event` never delivered, and hid expired trust.
+- [key-change-without-a-home-directory](key-change-without-a-home-directory.md): A key change failed without a usable home directory.
+- [repeated-list-on-a-new-testnet](repeated-list-on-a-new-testnet.md): A repeated list was refused on a testnet that had started anew.
+- [shared-hosts-in-the-simulator](shared-hosts-in-the-simulator.md): The simulator could not show a collapse.
+- [slow-clock-after-a-pause](slow-clock-after-a-pause.md): A slow clock stopped a client after every pause.
+- [statement-page-retries](statement-page-retries.md): A long statement restarted after each refusal.
+- [stream-replayed-blocks-after-a-pause](stream-replayed-blocks-after-a-pause.md): A stream that began in a pause replayed old blocks.
+- [ticket-page-wins](ticket-page-wins.md): A large winner's ticket list took quadratic time.
