@@ -1,30 +1,19 @@
 //! Queries whose cost must not grow with the data that they do not return.
 //!
-//! The tests compare the CPU time of two queries on one thread, to which other processes add nothing.
-
-use std::time::Duration;
+//! The tests compare the bytes that two queries allocate on their thread.
 
 use dervanta_api::IndexBackend;
 use dervanta_types::*;
-use rustix::time::{ClockId, clock_gettime};
 use tempfile::TempDir;
 
 use crate::chain::TestChain;
 use crate::fixture::*;
 use crate::support::Node;
 
-/// It spans many ticks of a coarse clock.
-const MEASUREMENT_TIME: Duration = Duration::from_millis(300);
-
-/// Returns the mean CPU time of `query`.
-fn measure_query(mut query: impl FnMut()) -> Duration {
-    let read_clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
-    let (start_time, mut query_count) = (read_clock(), 0);
-    while read_clock() - start_time < MEASUREMENT_TIME {
-        query();
-        query_count += 1;
-    }
-    (read_clock() - start_time) / query_count
+/// Returns the bytes that `query` allocates once its caches are filled.
+fn measure_query(mut query: impl FnMut()) -> u64 {
+    query();
+    allocation_counter::measure(query).bytes_total
 }
 
 #[test]
@@ -50,7 +39,7 @@ fn page_of_tickets_decodes_the_wins_of_a_draw_once() {
 
     let node = Node::start(&chain, directory.path());
     node.wait_for_history();
-    let [entry_time, page_time] = [1, PURCHASE_COUNT].map(|entry_count| {
+    let [entry_bytes, page_bytes] = [1, PURCHASE_COUNT].map(|entry_count| {
         let mut request = node.create_request(None);
         request.list.limit = entry_count as usize;
         measure_query(|| {
@@ -61,7 +50,7 @@ fn page_of_tickets_decodes_the_wins_of_a_draw_once() {
             assert_eq!(prize_count, entry_count * WINNER_COUNT / PURCHASE_COUNT);
         })
     });
-    assert!(page_time < 40 * entry_time, "page_time={page_time:?}, entry_time={entry_time:?}");
+    assert!(page_bytes < 40 * entry_bytes, "page_bytes={page_bytes}, entry_bytes={entry_bytes}");
 }
 
 #[test]
@@ -81,10 +70,10 @@ fn known_issue_balance_proof_of_another_height_hashes_every_account() {
         }
     };
     prove_balances([1, 1]);
-    let [equal_time, different_time] =
+    let [equal_bytes, different_bytes] =
         [[1, 1], [2, 1]].map(|heights| measure_query(|| prove_balances(heights)));
     assert!(
-        different_time < 5 * equal_time,
-        "known issue: each height rebuilds the account table: {different_time:?}, {equal_time:?}"
+        different_bytes < 5 * equal_bytes,
+        "known issue: each height rebuilds the account table: {different_bytes}, {equal_bytes}"
     );
 }
