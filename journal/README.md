@@ -602,3 +602,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [statement-page-retries](statement-page-retries.md): A long statement restarted after each refusal.
 - [stream-replayed-blocks-after-a-pause](stream-replayed-blocks-after-a-pause.md): A stream that began in a pause replayed old blocks.
 - [ticket-page-wins](ticket-page-wins.md): A large winner's ticket list took quadratic time.
+- [distant-forgery-excused-later-ones](distant-forgery-excused-later-ones.md): A forgery with a distant height excused the later ones.
