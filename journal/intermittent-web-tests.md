@@ -19,7 +19,7 @@ The longer durations add about four minutes of waiting, spread over the workers.
 
 ## A failed attempt
 
-Two helpers first repeated a step up to twice, if it had failed after its close time or beside a gap in the blocks' timestamps. A second model that read the change removed them. They accepted any error, and every failure that ends in a timeout comes after the close time, so they could hide an intermittent fault. A gap could itself be such a fault.
+Two test functions first repeated a step up to twice, if it had failed after its close time or beside a gap in the blocks' timestamps. A second model that read the change removed them. They accepted any error, and every failure that ends in a timeout comes after the close time, so they could hide an intermittent fault. A gap could itself be such a fault.
 
 ## What was not done
 
