@@ -603,3 +603,7 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [stream-replayed-blocks-after-a-pause](stream-replayed-blocks-after-a-pause.md): A stream that began in a pause replayed old blocks.
 - [ticket-page-wins](ticket-page-wins.md): A large winner's ticket list took quadratic time.
 - [distant-forgery-excused-later-ones](distant-forgery-excused-later-ones.md): A forgery with a distant height excused the later ones.
+- [lost-first-history-segment](lost-first-history-segment.md): A pruning node ignored the loss of its first history segment.
+- [short-logs-raised-oldest-height](short-logs-raised-oldest-height.md): Short logs raised a node's oldest height.
+- [statement-beside-a-slow-node](statement-beside-a-slow-node.md): A statement waited for a slow node while a correct one was available.
+- [steady-purchases-in-a-queue](steady-purchases-in-a-queue.md): A bound on concurrent calls made steady purchases miss their draw.

@@ -97,3 +97,12 @@ test('a read of pages repeats a failed node beside a slow one, within the limit 
   expect(result).toBe(0);
   expect(startTimesMs.map((timeMs) => Math.floor(timeMs / 10_000))).toEqual([0, 1, 2, 3, 4, 5]);
 });
+
+test.fails('known_issue_slow_node_holds_a_read_of_pages_after_the_last_attempt', async () => {
+  const { runRead } = simulateNodes([
+    { ...NEAR, endMs: 600_000 },
+    { ...NEAR, isFailure: true },
+  ]);
+  const { startTimesMs } = await runRead({ isPaged: true });
+  expect(startTimesMs.at(-1)).toBeGreaterThan(300_000);
+});

@@ -100,6 +100,28 @@ test.each([
   },
 );
 
+test.fails('known_issue_client_executes_at_most_768_single_calls_in_a_round', async () => {
+  const sender = new Sender(createReader().reader);
+  let endRound = () => {};
+  const round = new Promise<void>((resolve) => (endRound = resolve));
+  const send = vi
+    .spyOn(sender, 'sendTransaction')
+    .mockImplementation(async (transaction, _, onAdmission) => {
+      onAdmission?.();
+      await round;
+      return { transaction } as never;
+    });
+  const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
+  const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
+  const calls = Array.from({ length: 1000 }, () => sender.executeSteps(steps, { precheck: false }));
+  // The mocks resolve in microtasks, so every call that may start has done so before a macrotask.
+  await new Promise((resolve) => setImmediate(resolve));
+  const sendCount = send.mock.calls.length;
+  endRound();
+  await Promise.all(calls);
+  expect(sendCount).toBe(1000);
+});
+
 test('a call that awaits its outcome after an admission delays no further call', async () => {
   const { reader, state } = createReader();
   const controllers = Array.from({ length: 385 }, () => new AbortController());

@@ -133,3 +133,31 @@ fn moves_a_payer_to_other_lanes_unless_its_entries_form_a_channel() {
         assert_eq!(network.final_batches.concat() == ids, has_channel);
     }
 }
+
+/// Nodes can verify 1,000 entries a second, get 800, and lag unequally. Every producer stops for 10 s.
+#[test]
+#[should_panic(expected = "known issue: duplicates consume the spare CPU time")]
+fn known_issue_duplicates_prolong_a_backlog_on_busy_nodes() {
+    let mut network = Network::start(24);
+    (network.has_admission_control, network.has_block_limit) = (true, true);
+    (network.parameters.round_interval_ms, network.parameters.max_block_bytes) = (500, 4 << 20);
+    (network.has_votes, network.vote_time) = (true, SECOND / 2);
+    (network.hedge_count, network.entry_verification_time) = (4, SECOND / 1000);
+    for (id, node) in &mut network.nodes {
+        node.execution_delay = id.0 % 4 * SECOND / 2;
+    }
+    network.run_for(ROUND_INTERVAL);
+    network.offer_load(800, 80, 5 * SECOND);
+    let producers = Vec::from_iter(network.schedule.get_terms().iter().map(|term| term.producer));
+    for is_silent in [true, false] {
+        producers.iter().for_each(|id| network.nodes.get_mut(id).unwrap().is_silent = is_silent);
+        network.offer_load(800, 80, 10 * SECOND);
+    }
+    network.offer_load(800, 80, 5 * SECOND);
+    network.run_for(60 * SECOND);
+    let copy_percent = 100 * network.final_entry_count / network.latencies.len();
+    assert!(
+        copy_percent <= 110,
+        "known issue: duplicates consume the spare CPU time, with copy_percent {copy_percent}"
+    );
+}
