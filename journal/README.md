@@ -607,3 +607,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [short-logs-raised-oldest-height](short-logs-raised-oldest-height.md): Short logs raised a node's oldest height.
 - [statement-beside-a-slow-node](statement-beside-a-slow-node.md): A statement waited for a slow node while a correct one was available.
 - [steady-purchases-in-a-queue](steady-purchases-in-a-queue.md): A bound on concurrent calls made steady purchases miss their draw.
+- [tests-on-two-cores](tests-on-two-cores.md): The tests did not finish on two cores.

@@ -54,7 +54,19 @@ These are single runs of `d0235e39` and `ff5317c1` side by side, with emulated l
 
 In that run the p99 had not recovered after 80 s, because the clients still retried the burst, and the lanes served them like new transactions. A marked retry now gets only a part of a node's backlog, and none while the node is busy and late. In the simulation, the p99 of new entries fell from infinite to 3.8 s with 500 ms rounds and 8.3 s with 5 s rounds, while the retries took the remaining capacity. A smaller part of the backlog alone did not suffice: the retries still drove the capacity into slow heights.
 
-That change is not confirmed on real processes. The only later runs, at `70d729b3`, had a contended host with 57 to 81% late packets. Blocks kept coming, with gaps of up to 22 s, but at about 650 receipts a second the ordinary load was itself an overload, and the p99 did not recover. With 32 nodes and a burst of 3,000 tx/s for 10 s, it recovered after 15 s, and not within 35 s at `ff5317c1`.
+The next runs, at `70d729b3`, had a contended host with 57 to 81% late packets. Blocks kept coming, with gaps of up to 22 s, but at about 650 receipts a second the ordinary load was itself an overload, and the p99 did not recover. With 32 nodes and a burst of 3,000 tx/s for 10 s, it recovered after 15 s, and not within 35 s at `ff5317c1`.
+
+`8b9fce15` and `ff5317c1` then ran alternately, three times each, on an otherwise idle EPYC machine without AVX-512 IFMA or LTO. The set-up was the first row above, with 110 s after the burst. Recovery means a lasting p99 of at most 12 s. The third run of `8b9fce15` waited 23 s for its host's CPUs.
+
+| | `ff5317c1` | `8b9fce15` |
+| --- | --- | --- |
+| p99 before the burst, s | 6.5; 6.4; 6.4 | 6.4; 6.4; 6.4 |
+| Recovery, s | None; 75; 75 | 45; 45; 65 |
+| Longest gap between blocks, s | 30; 10; 11 | 7; 9; 10 |
+| Share with a receipt after the burst | 81%; 98%; 98% | 99%; 99%; 99% |
+| Standby terms after the burst | 188; 222; 273 | 0; 2; 0 |
+
+The network recovers sooner, but **misses the target of 30 s.** This machine is also a weaker test than the first, since `ff5317c1` recovered in two runs.
 
 ## Cost
 
