@@ -409,7 +409,8 @@ impl Membership {
         self.state.upgrade = Upgrade { activation_height, ..Upgrade::from_version(version - 1) };
     }
 
-    /// Returns the first height of the tip's protocol version; 0 if the chain started with it.
+    /// Returns the first height of the last protocol version that replaced the parameters; 0 if the
+    /// chain started with them. Version 5 keeps those of version 4.
     pub fn get_version_height(&self) -> Height {
         self.state.version_height
     }

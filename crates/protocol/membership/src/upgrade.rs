@@ -35,7 +35,8 @@ impl Upgrade {
 
     /// Returns the version of a fresh block at the future `height`, as far as it is scheduled.
     pub fn get_proposed_version(&self, height: Height) -> u32 {
-        self.get_version(height).max(ProtocolVersion::MIN_PROPOSED.get_number())
+        let min_version = ProtocolVersion::from_number(self.version).get_min_proposed();
+        self.get_version(height).max(min_version.get_number())
     }
 
     /// Returns the version that the signals alone select for `height`, from the tip's on.

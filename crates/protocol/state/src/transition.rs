@@ -51,6 +51,7 @@ impl State {
     fn permits_earlier_version(&self, version: u32) -> bool {
         version == self.membership.get_upgrade().get_version(self.tip.height.get_next())
             || (version == 1 && self.version1.is_some())
+            || ProtocolVersion::from_number(self.tip.version).skips_signal_for(version)
     }
 
     /// Executes a block that has passed [`Self::check_header`].

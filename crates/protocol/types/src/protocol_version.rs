@@ -17,15 +17,16 @@ pub enum ProtocolVersion {
     V3,
     /// Adds record versions, channels, confirmed time and weights.
     V4,
+    /// Corrects the rules of version 4, with the same peer messages.
+    V5,
 }
 
 impl ProtocolVersion {
     /// The version with which a new chain starts.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
-    /// The lowest version of a fresh block. It follows any earlier version without a signal, so the
-    /// earlier rules apply only to blocks that are final or prepared already.
-    pub const MIN_PROPOSED: Self = Self::V4;
+    /// The first version whose nodes exchange the peer messages of this release.
+    const FIRST_OF_WIRE_VERSION: Self = Self::V4;
 
     /// Returns the rules of a block whose header states `number`.
     ///
@@ -36,13 +37,36 @@ impl ProtocolVersion {
             ..=1 => Self::V1,
             2 => Self::V2,
             3 => Self::V3,
-            4.. => Self::V4,
+            4 => Self::V4,
+            5.. => Self::V5,
         }
     }
 
     /// Returns the number that a header states.
     pub const fn get_number(self) -> u32 {
         self as u32
+    }
+
+    /// Returns the lowest version of a fresh block whose parent has this version.
+    ///
+    /// A chain whose nodes can run beside this release keeps its version until a quorum signals.
+    /// Any other chain needs no signal, since all its nodes upgrade together. The versions below the
+    /// result then apply only to blocks that are final or prepared already.
+    pub fn get_min_proposed(self) -> Self {
+        if self >= Self::FIRST_OF_WIRE_VERSION { self } else { Self::LATEST }
+    }
+
+    /// Returns whether a release has proposed `version` after a parent of this version, without a
+    /// signal and although the two differ.
+    pub fn skips_signal_for(self, version: u32) -> bool {
+        let versions = Self::FIRST_OF_WIRE_VERSION.get_number()..=PROTOCOL_VERSION;
+        self < Self::FIRST_OF_WIRE_VERSION && versions.contains(&version)
+    }
+
+    /// Returns whether an activation by signal leaves sampling and the lanes' terms undisturbed,
+    /// unless its migration replaces the parameters.
+    pub fn keeps_version_height(self) -> bool {
+        self >= Self::V5
     }
 
     /// Returns whether the state summary has a [`SummaryExtension`](crate::SummaryExtension).

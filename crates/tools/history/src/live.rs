@@ -267,7 +267,7 @@ impl History {
     }
 }
 
-/// Applies the upgrade to version 4, which starts with a header of that version and needs no signals.
+/// Applies an upgrade from version 3 or earlier, which starts with a header and needs no signals.
 fn activate_version(membership: &mut Membership, header: &Header) {
     if membership.get_upgrade().get_version(header.height) < header.version {
         membership.schedule_version(header.version);

@@ -68,8 +68,9 @@ impl Replica {
             header.batches.len() <= 1
         } else {
             // Only a prepare certificate from nodes of an earlier release can justify such a block.
-            (context.parent.version..ProtocolVersion::MIN_PROPOSED.get_number())
-                .contains(&header.version)
+            let min_version =
+                ProtocolVersion::from_number(context.parent.version).get_min_proposed();
+            (context.parent.version..min_version.get_number()).contains(&header.version)
                 && (header.lanes.is_empty()
                     || ProtocolVersion::from_number(header.version).has_lanes())
         };

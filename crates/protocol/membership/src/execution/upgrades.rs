@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dervanta_types::{Height, compute_quorum};
+use dervanta_types::{Height, ProtocolVersion, compute_quorum};
 
 use crate::Event;
 use crate::state::State;
@@ -21,8 +21,11 @@ impl State {
     /// Starts the next version, if the next height is its first.
     pub(crate) fn activate_upgrade(&mut self) -> Option<Event> {
         let height = self.height.get_next();
-        self.version_height = self.upgrade.activation_height.filter(|&first| first == height)?;
+        self.upgrade.activation_height.filter(|&first| first == height)?;
         self.upgrade = Upgrade::from_version(self.upgrade.version + 1);
+        if !ProtocolVersion::from_number(self.upgrade.version).keeps_version_height() {
+            self.version_height = height;
+        }
         Some(Event::VersionStarted { version: self.upgrade.version })
     }
 

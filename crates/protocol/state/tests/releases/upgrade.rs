@@ -1,4 +1,4 @@
-//! Version 4 follows any block of any release.
+//! Version 5 follows any block of the versions up to 3.
 
 use std::sync::Arc;
 
@@ -25,7 +25,7 @@ fn check_upgrade_after_each_height(archive_name: &str) {
         Arc::make_mut(&mut block.block.header).beacon = stored_block.block.header.beacon;
         state.check_header(&block.block.header).unwrap();
         state.execute_block(&block);
-        assert_eq!(state.tip.version, 4);
+        assert_eq!(state.tip.version, 5);
         source.check_header(&stored_block.block.header).unwrap();
         // The choice between the two versions can follow the beacon, so it must not affect a winner.
         for settled in source.execute_block(&stored_block).executed_block.results.settled_draws {
@@ -84,6 +84,7 @@ fn stored_blocks_replay_to_the_same_roots_and_results() {
         ("version-2/devnet.tar.gz", (2, 72)),
         ("version-3/scheduled-devnet.tar.xz", (2, 10)),
         ("version-3/devnet.tar.xz", (3, 83)),
+        ("version-4/devnet.tar.xz", (4, 150)),
     ] {
         let chain = StoredChain::unpack_fixture(archive_name);
         let tip = chain.replay_blocks(chain.load_genesis()).tip;
@@ -92,7 +93,7 @@ fn stored_blocks_replay_to_the_same_roots_and_results() {
 }
 
 fn list_valid_versions(state: &State) -> Vec<u32> {
-    Vec::from_iter((0..6).filter(|&version| {
+    Vec::from_iter((0..8).filter(|&version| {
         let result = state.check_header(&create_empty_block(state, version).block.header);
         !matches!(result, Err(HeaderError::Mismatch { field: "version", .. }))
     }))
@@ -101,11 +102,11 @@ fn list_valid_versions(state: &State) -> Vec<u32> {
 #[test]
 fn refuses_a_version_that_falls_or_is_not_scheduled() {
     let mut state = StoredChain::unpack_fixture("version-1/devnet.tar.gz").load_genesis();
-    assert_eq!(list_valid_versions(&state), [1, 2, 4]);
+    assert_eq!(list_valid_versions(&state), [1, 2, 4, 5]);
     state.execute_block(&create_empty_block(&state, 2));
-    assert_eq!(list_valid_versions(&state), [2, 4]);
+    assert_eq!(list_valid_versions(&state), [2, 4, 5]);
     execute_empty_block(&mut state);
-    assert_eq!(list_valid_versions(&state), [4]);
+    assert_eq!(list_valid_versions(&state), [5]);
 }
 
 #[test]
@@ -115,13 +116,13 @@ fn upgrade_before_at_and_after_a_scheduled_version_3_replaces_that_schedule() {
     let mut source = chain.replay_blocks(chain.load_genesis());
     for height in source.tip.height.0 + 1..=ACTIVATION_HEIGHT + 1 {
         let scheduled_version = if height < ACTIVATION_HEIGHT { 2 } else { 3 };
-        assert_eq!(list_valid_versions(&source), [scheduled_version, 4]);
+        assert_eq!(list_valid_versions(&source), [scheduled_version, 4, 5]);
         let mut state = source.clone();
         let events =
             state.execute_block(&create_empty_block(&source, source.get_next_version())).events;
-        assert!(events.contains(&Event::VersionStarted { version: 4 }), "{events:?}");
+        assert!(events.contains(&Event::VersionStarted { version: 5 }), "{events:?}");
         for _ in 0..ACTIVATION_HEIGHT {
-            assert_eq!(list_valid_versions(&state), [4]);
+            assert_eq!(list_valid_versions(&state), [5]);
             assert_eq!(state.membership.count_signals(), 0);
             assert_eq!(state.membership.get_upgrade().get_activation_height(), None);
             execute_empty_block(&mut state);

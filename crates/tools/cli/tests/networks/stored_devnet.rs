@@ -53,16 +53,20 @@ impl StoredDevnet {
         self.devnet.write_manifest().unwrap();
     }
 
-    /// Checks that every node holds the same last block of `version` and first block of version 4.
+    /// Checks that every node holds the same last block of `version` and the same block after it,
+    /// which has version 5 unless the chain needs a signal for that.
     pub async fn assert_upgrade_after(&self, height: Height, version: u32) {
-        let mut block_ids = Vec::new();
+        let (mut block_ids, next_version) = (Vec::new(), if version == 4 { 4 } else { 5 });
         for node in &self.devnet.get_manifest().nodes {
             let client = NodeClient::new(&node.api_url);
             let parent = client.get_block(height).await.unwrap();
             let block = client.get_block(height.get_next()).await.unwrap();
             assert_eq!(block.parent_id, parent.block_id);
             block_ids.push(block.block_id);
-            assert_eq!([parent, block].map(|block| block.header.unwrap().version), [version, 4]);
+            assert_eq!(
+                [parent, block].map(|block| block.header.unwrap().version),
+                [version, next_version]
+            );
         }
         assert_eq!(block_ids, [block_ids[0]; 4]);
     }
