@@ -16,3 +16,9 @@ A failed run ends with the lines that name its failed tests and command. The bui
 The cost is a longer run, and that CI's devnets no longer exercise a disk's file system. The simulator and the storage tests cover lost writes.
 
 No failure was repeated in a controlled comparison, so these are the likely causes and not proven ones. The manifest's order has no test of its own: the test that failed once depends on it.
+
+## An unseeded choice
+
+CI then refused `76fad4af` for one test of 2,032, `prefers_archives_only_for_pruned_block`. It expects no request to the second archive, while the replay polls about eight of 200,000 nodes at random. That should fail once in 25,000 runs, which is so rare that I looked for another cause in the client's retries and error codes. I found none, and 120 runs passed on a busy machine. The polls now follow a seed, and the assertions are unchanged.
+
+That failure also hid the results of the web tests and the audit. Each suite now runs even if an earlier one has failed.

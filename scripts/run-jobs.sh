@@ -7,7 +7,8 @@ FAILURE_PATTERN='^ *(FAIL|TIMEOUT|SIG[A-Z]+|ABORT)[ :]|^test .* FAILED$|Unhandle
 FAILURE_PATTERN+='|: error[: ]|^check-installation:|SAFETY_VIOLATION|LIVENESS_TIMEOUT|INCOMPLETE'
 
 can_run_concurrently() {
-  (($(nproc 2>/dev/null || echo 1) >= MIN_CONCURRENT_CORE_COUNT))
+  [[ ${is_sequential:-false} == false ]] &&
+    (($(nproc 2>/dev/null || echo 1) >= MIN_CONCURRENT_CORE_COUNT))
 }
 
 # Runs the function $1 in a subshell, which names the command that fails.
@@ -30,7 +31,8 @@ summarize_failures() {
 }
 
 # Runs each of the named functions, and fails if one does. With enough cores they run concurrently,
-# and the output of each follows that of the previous one. The last lines name the failed tests.
+# unless is_sequential is true, and the output of each follows that of the previous one. The last
+# lines name the failed tests.
 run_jobs() {
   local job index log_directory pids=() failed_jobs=()
   log_directory=$(mktemp -d)

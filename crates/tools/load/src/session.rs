@@ -66,7 +66,8 @@ impl Session {
             nodes.into_iter().map(|node| node.with_observer(observer.clone())).collect();
         let keyring = Keyring::new(account_seed, account_count).restrict_to_shard(shard);
         let view = Arc::new(ChainView::new(&genesis.header, history.clone(), keyring));
-        let (source, replay_view) = (BlockSource::new(nodes.clone(), verifier), view.clone());
+        let source = BlockSource::new(nodes.clone(), verifier, rand::random());
+        let replay_view = view.clone();
         let mut replay_task = JoinSet::new();
         replay_task.spawn(history.clone().follow_blocks(source, move |model, block| {
             replay_view.observe_block(model, block);

@@ -26,7 +26,8 @@ fn get_final_failure(outcome: SendOutcome) -> Option<Failure> {
 async fn check_history(manifest: &DevnetManifest, client: &Client) {
     let genesis = Genesis::open(&manifest.genesis_directory).unwrap();
     let (history, verifier) = History::load_genesis(&genesis, [].into()).unwrap();
-    let source = BlockSource::new(NodeClient::create_clients(&manifest.list_api_urls()), verifier);
+    let source =
+        BlockSource::new(NodeClient::create_clients(&manifest.list_api_urls()), verifier, 0);
     let replay = tokio::spawn(history.clone().follow_blocks(source, |_, _| {}));
     history.check_final_state(client, 100, WAIT_TIMEOUT).await.unwrap();
     replay.abort();

@@ -13,7 +13,9 @@ use dervanta_types::{ChainId, FinalBlock, GenesisHeader, Height};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -32,6 +34,8 @@ const NEAR_NODE_MARGIN: Duration = Duration::from_millis(20);
 pub(super) struct BlockDownloader {
     chain_id: ChainId,
     nodes: Vec<NodeClient>,
+    /// Selects the nodes that are polled at random.
+    poll_rng: Mutex<StdRng>,
     /// The lowest response time of each near node.
     near_nodes: Mutex<BTreeMap<usize, Duration>>,
     /// The highest height that some node has reported. It is not verified.
@@ -63,9 +67,10 @@ enum Response {
 }
 
 impl BlockDownloader {
-    pub fn new(chain_id: ChainId, nodes: Vec<NodeClient>) -> Self {
+    pub fn new(chain_id: ChainId, nodes: Vec<NodeClient>, seed: u64) -> Self {
+        let poll_rng = Mutex::new(StdRng::seed_from_u64(seed));
         let near_nodes = Mutex::new([(0, FETCH_TIMEOUT)].into());
-        Self { chain_id, nodes, near_nodes, reported_height: Default::default() }
+        Self { chain_id, nodes, poll_rng, near_nodes, reported_height: Default::default() }
     }
 
     /// Waits until some node has reported the block of `height`.
@@ -95,7 +100,7 @@ impl BlockDownloader {
                     (attempt / 4 % ARCHIVE_NODE_COUNT.min(self.nodes.len()), true)
                 }
                 (0 | 2, Some(index)) => (index, false),
-                _ => (rand::random_range(0..self.nodes.len()), false),
+                _ => (self.poll_rng.lock().random_range(0..self.nodes.len()), false),
             };
             // Polls of random nodes continue during a download, and find nearer ones.
             if (attempt % 2 == 1 || !progress.lock().is_downloading())
@@ -181,7 +186,7 @@ mod tests {
 
     #[test]
     fn nodes_of_the_local_region_replace_distant_ones() {
-        let downloader = BlockDownloader::new(ChainId([0; 32]), Vec::new());
+        let downloader = BlockDownloader::new(ChainId([0; 32]), Vec::new(), 0);
         let record_time =
             |index, time_ms| downloader.record_response_time(index, Duration::from_millis(time_ms));
         let results = [(0, 280), (1, 20), (0, 280), (2, 40), (1, 900)];

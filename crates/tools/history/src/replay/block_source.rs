@@ -119,9 +119,10 @@ pub struct BlockSource {
 }
 
 impl BlockSource {
-    /// Takes the nodes in order of index. `nodes` must not be empty.
-    pub fn new(nodes: Vec<NodeClient>, verifier: BlockVerifier) -> Self {
-        let downloader = Arc::new(BlockDownloader::new(verifier.chain_id, nodes));
+    /// Takes the nodes in order of index. `nodes` must not be empty. `seed` determines the order in
+    /// which they are polled.
+    pub fn new(nodes: Vec<NodeClient>, verifier: BlockVerifier, seed: u64) -> Self {
+        let downloader = Arc::new(BlockDownloader::new(verifier.chain_id, nodes, seed));
         Self { downloader, verifier, downloads: BTreeMap::new() }
     }
 

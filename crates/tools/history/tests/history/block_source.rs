@@ -12,8 +12,9 @@ use dervanta_types::{ChainId, Height};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
-/// High enough that a random choice almost never selects an archive.
+/// High enough that the random polls select no archive.
 const NODE_COUNT: usize = 200_000;
+const SEED: u64 = 0;
 const REQUEST_COUNT: usize = 16;
 
 /// Returns the number of requests to archives among the first [`REQUEST_COUNT`], when node 0 never
@@ -35,7 +36,7 @@ async fn count_archive_requests(status: StatusCode, code: ErrorCode) -> [usize; 
     let urls: Vec<_> = (0..NODE_COUNT).map(|index| format!("http://{address}/{index}")).collect();
     let keys = [SecretKey::from_seed(&[1; 32]).get_public_key()];
     let verifier = BlockVerifier::new(ChainId([0; 32]), &keys, [].into()).unwrap();
-    let mut source = BlockSource::new(NodeClient::create_clients(&urls), verifier);
+    let mut source = BlockSource::new(NodeClient::create_clients(&urls), verifier, SEED);
     // Height 1 would first need the genesis.
     tokio::spawn(async move { source.fetch_block(Height(2), |_, _| {}).await });
     let mut counts = [0; 2];
