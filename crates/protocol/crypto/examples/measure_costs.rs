@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use dervanta_crypto::bls::{KeySet, SecretKey, VerifyingKey, VoteScheme, aggregate_signatures};
 use dervanta_crypto::dkg::{CombinedDealing, ComplaintVerdict, DealingBatch, sum_polynomials};
-use dervanta_crypto::ed25519::{SignedMessage, SigningKey, find_invalid, verify_signature};
+use dervanta_crypto::ed25519::{
+    SignedMessage, SigningKey, find_invalid, verify_batch, verify_signature,
+};
 use dervanta_crypto::threshold::recover_signature;
 
 use common::{MESSAGE, TestGroup, derive_seed};
@@ -36,6 +38,17 @@ fn measure_ed25519() {
     measure_cost("Ed25519: 3,000 single checks", || {
         assert!(entries.iter().all(|entry| verify_signature(&entry.0, b"test", MESSAGE, &entry.1)));
     });
+    let messages = Vec::from_iter(entries.iter().map(|(public_key, signature)| SignedMessage {
+        public_key,
+        namespace: b"test",
+        payload: MESSAGE,
+        signature,
+    }));
+    for batch_length in [5, 20, 60, 150, 200, 500, 1_500, 3_000] {
+        measure_cost(&format!("Ed25519: 3,000 in batches of {batch_length}"), || {
+            assert!(messages.chunks(batch_length).all(verify_batch));
+        });
+    }
     for invalid_count in [0, 1, 3_000] {
         let messages: Vec<_> = (entries.iter().enumerate())
             .map(|(index, (public_key, signature))| {

@@ -1,4 +1,4 @@
-//! Differential tests of the single and batch verification of both libraries.
+//! Differential tests of the single and batch verification of every implementation.
 //!
 //! `commonware` runs its portable backend on a CPU without AVX-512 IFMA, so an upgrade must be
 //! tested on a CPU that has it.
@@ -37,8 +37,15 @@ fn assert_verifiers_agree(entry: Entry, expected: bool) {
         let mut entries: Vec<_> = (0..valid_count).map(create_entry).collect();
         entries.insert(entries.len() / 2, entry);
         let messages: Vec<_> = entries.iter().map(build_message).collect();
-        assert_eq!(verify_batch_with_zebra(&messages), expected, "{entry:?}");
-        assert_eq!(verify_batch_with_commonware(&messages), expected, "{entry:?}");
+        assert_batch_verdict(&messages, expected);
+    }
+}
+
+fn assert_batch_verdict(messages: &[SignedMessage<'_>], expected: bool) {
+    assert_eq!(verify_batch_with_zebra(messages), expected, "{messages:?}");
+    #[cfg(target_arch = "x86_64")]
+    for set in dervanta_edwards::InstructionSet::iter_available() {
+        assert_eq!(vector_batch::verify_batch(set, messages), expected, "{set:?} {messages:?}");
     }
 }
 
@@ -112,6 +119,20 @@ fn rejects_response_plus_group_order() {
     assert_verifiers_agree((public_key, signature), false);
 }
 
+/// A sum without a separate coefficient for each signature would accept these.
+#[test]
+fn rejects_errors_that_cancel_each_other() {
+    let mut entries: Vec<_> = (0..200).map(create_entry).collect();
+    for (index, error) in [(3, Scalar::ONE), (4, -Scalar::ONE)] {
+        let response = entries[index].1.0.last_chunk_mut().unwrap();
+        *response = (Scalar::from_bytes_mod_order(*response) + error).to_bytes();
+    }
+    let messages: Vec<_> = entries.iter().map(build_message).collect();
+    assert_batch_verdict(&messages[..8], false);
+    assert_batch_verdict(&messages, false);
+    assert_batch_verdict(&messages[5..], true);
+}
+
 #[test]
 fn rejects_key_or_nonce_that_is_not_a_point() {
     let (non_point, identity) = (find_non_point(), EIGHT_TORSION[0].compress().0);
@@ -137,7 +158,8 @@ fn frames_namespaces_of_every_varint_length() {
         let namespace = &vec![7; namespace_length];
         let signature = &key.sign(namespace, PAYLOAD);
         let message = SignedMessage { public_key, namespace, payload: PAYLOAD, signature };
-        assert!(verify_batch_with_commonware(&[message]), "length {namespace_length}");
+        assert!(message.verify_with_commonware(), "length {namespace_length}");
+        assert_batch_verdict(&[message], true);
     }
     assert!(!verify_signature(public_key, b"a", b"bc", &key.sign(b"ab", b"c")));
 }
