@@ -9,11 +9,8 @@ use dervanta_types::{
 use crate::draws::{DrawLayout, Draws, edit_draw};
 use crate::invariants::CheckedRecord;
 use crate::prices::compute_prices;
-use crate::table::{Layout, Table};
+use crate::table::{COMMIT_INTERVAL, Layout, Table};
 use crate::{InvariantError, Ledger};
-
-/// Number of records that are added or edited between two commits, which bounds the write set.
-const COMMIT_INTERVAL: u64 = 4096;
 
 /// Collects the records of an initial state. IDs count from 0 in order of addition.
 pub struct LedgerBuilder {
@@ -126,13 +123,7 @@ impl Ledger {
         // A payment that is signed again for the new chain must not apply twice.
         ledger.channels = self.channels.clone();
         // Signatures cover the chain ID, so versions can start again, which saves their memory.
-        let traded_rows = self.items.iter_rows().filter(|(_, row)| row.version.0 > 0);
-        for ((index, _), row_count) in traded_rows.zip(1u64..) {
-            ledger.items.edit_row(index, |row| row.version.0 = 0);
-            if row_count.is_multiple_of(COMMIT_INTERVAL) {
-                ledger.items.commit_changes();
-            }
-        }
+        ledger.items.replace_versions(|row| row.version.0 > 0, Default::default());
         for (id, draw) in self.draws.iter_draws() {
             if draw.record.is_finished() {
                 draws.edit_row(id.0, Option::take);

@@ -17,6 +17,18 @@ impl Ledger {
             .map_or(Ok(()), |_| Err(Failure::PreconditionRequired))
     }
 
+    /// Gives version 1 to each item of an account that has version 0, before the first block that
+    /// [assigns item versions](dervanta_types::ProtocolVersion::assigns_item_versions).
+    ///
+    /// Such an item may have left its owner and returned, which version 0 would deny. An item in
+    /// escrow gets a version when it is released.
+    pub fn assign_item_versions(&mut self) {
+        self.items.replace_versions(
+            |row| matches!(row.owner, Owner::Account(_)) && row.version == RecordVersion(0),
+            RecordVersion(1),
+        );
+    }
+
     /// Returns the unversioned items of `body` that may have left its sender and returned. An item
     /// of another owner fails its operation instead.
     fn iter_missing_item_versions(

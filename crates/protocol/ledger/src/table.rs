@@ -14,6 +14,8 @@ use crate::leaf_reader::LeafReader;
 use crate::tree::{EMPTY_LEAF, LeafArray, MAX_LEAF_COUNT, Tree, TreePool};
 use crate::write_set::{Extent, WriteSet};
 
+/// Number of records that are added or edited between two commits, which bounds the write set.
+pub(crate) const COMMIT_INTERVAL: u64 = 4096;
 /// Number of leaves by which [`Layout::prefetch_encoding`] precedes the encoding.
 const PREFETCH_DISTANCE: usize = 6;
 

@@ -57,6 +57,10 @@ impl Rules {
         if state.membership.get_upgrade().get_version(state.tip.height.get_next()) < version {
             state.membership.schedule_version(version);
         }
+        let parent_version = ProtocolVersion::from_number(state.tip.version);
+        if ProtocolVersion::from_number(version).assigns_item_versions(parent_version) {
+            state.ledger.assign_item_versions();
+        }
         for number in state.tip.version + 1..=version {
             match number.checked_sub(PROTOCOL_VERSION + 1) {
                 Some(index) => self.migrations[index as usize](state),

@@ -69,6 +69,12 @@ impl ProtocolVersion {
         self >= Self::V5
     }
 
+    /// Returns whether a block with a parent of `parent_version` starts by giving a version to the
+    /// items whose changes of owner no version has recorded.
+    pub fn assigns_item_versions(self, parent_version: Self) -> bool {
+        self >= Self::V5 && !parent_version.has_record_versions()
+    }
+
     /// Returns whether the state summary has a [`SummaryExtension`](crate::SummaryExtension).
     pub fn has_summary_extension(self) -> bool {
         self >= Self::V4

@@ -120,6 +120,13 @@ impl TestChain {
             randomness,
             fee_recipient,
         };
+        // A test selects the version of genesis by that of its first block.
+        if height == Height(1) {
+            self.model.version = self.version;
+        }
+        if version.assigns_item_versions(ProtocolVersion::from_number(self.model.version)) {
+            self.ledger.assign_item_versions();
+        }
         let transactions: Vec<_> = bodies.iter().cloned().map(add_signature).collect();
         let results = self
             .ledger

@@ -20,7 +20,7 @@ use self::packing::{
 pub(crate) use self::plain_item::{PlainItem, PlainName};
 use crate::leaf_reader::LeafReader;
 use crate::names::NameDictionary;
-use crate::table::{Layout, Table};
+use crate::table::{COMMIT_INTERVAL, Layout, Table};
 use crate::tree::{ByteStrings, LeafArray};
 use crate::version_seed::VersionSeed;
 
@@ -221,6 +221,23 @@ impl ItemTable {
                 .filter(move |(_, row)| !row.read_plain_item().is_some_and(is_omitted))
                 .map(|(index, row)| (index, row.unpack_row()))
         })
+    }
+
+    /// Gives `version` to each committed row for which `is_selected` holds, and commits.
+    pub fn replace_versions(
+        &mut self,
+        is_selected: impl Fn(&ItemRow) -> bool,
+        version: RecordVersion,
+    ) {
+        let source = self.clone();
+        let selected_rows = source.iter_rows().filter(|(_, row)| is_selected(row));
+        for ((index, _), row_count) in selected_rows.zip(1u64..) {
+            self.edit_row(index, |row| row.version = version);
+            if row_count.is_multiple_of(COMMIT_INTERVAL) {
+                self.commit_changes();
+            }
+        }
+        self.commit_changes();
     }
 
     pub fn get_item(&self, item: ItemId) -> Option<Item> {

@@ -8,25 +8,6 @@ use crate::fixture::*;
 /// The record of each test expires at this height.
 const EXPIRY_HEIGHT: u64 = 50;
 
-#[test]
-#[should_panic(expected = "known issue: the transfer takes the repurchased item")]
-fn known_issue_version_3_transfer_takes_a_repurchased_item() {
-    let mut fixture = Fixture { version: 3, ..Fixture::new() };
-    let old_transfer = build_transaction(0, 50, 9, build_item_transfer(0, 2));
-    for (seller, buyer) in [(0, 1), (1, 0)] {
-        fixture.apply_operations(&[(seller, build_listing(0, 100))]);
-        let purchase = Operation::BuyItem { item: ItemId(0), price: Amount(100) };
-        fixture.apply_operations(&[(buyer, purchase)]);
-    }
-    fixture.version = PROTOCOL_VERSION;
-    fixture.execute_block(&[old_transfer]);
-    assert_eq!(
-        fixture.get_item(0).owner,
-        Owner::Account(AccountId(0)),
-        "known issue: the transfer takes the repurchased item"
-    );
-}
-
 /// Executes `operation` of `sender` at a timestamp of 100 s that the ledger holds as a jump, and
 /// again after the fall to 3 s. Returns whether it has applied after it was refused as expired.
 fn is_revived_by_fall(

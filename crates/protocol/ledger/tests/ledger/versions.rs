@@ -241,6 +241,30 @@ fn values_of_version_3_are_the_first_versions() {
 }
 
 #[test]
+fn signature_of_version_3_takes_no_repurchased_item_after_the_upgrade() {
+    let mut fixture = Fixture { version: 3, ..Fixture::new() };
+    let operations = [
+        build_item_transfer(0, 2),
+        Operation::BurnItem { item: ItemId(0) },
+        build_draw(1, 2, 1_000_000, &[Prize::Item(ItemId(0))]),
+    ];
+    let old_block = operations.clone().map(|operation| build_transaction(0, 50, 9, operation));
+    for (seller, buyer) in [(0, 1), (1, 0)] {
+        fixture.apply_operations(&[(seller, build_listing(0, 100))]);
+        let purchase = Operation::BuyItem { item: ItemId(0), price: Amount(100) };
+        fixture.apply_operations(&[(buyer, purchase)]);
+    }
+    fixture.version = 5;
+    fixture.ledger.assign_item_versions();
+    assert_eq!(fixture.execute_transactions(&old_block), [Failed(PreconditionRequired); 3]);
+    assert_eq!(fixture.get_item(0).owner, Owner::Account(AccountId(0)));
+    for operation in operations {
+        let outcomes = fixture.clone().execute_transactions(&[sign_operation(&[1], operation)]);
+        assert!(matches!(outcomes[..], [Outcome::Applied(_)]), "{outcomes:?}");
+    }
+}
+
+#[test]
 fn recoveries_from_one_state_do_not_tie() {
     let groups = [
         build_recovery(7),

@@ -41,11 +41,12 @@ impl StoredChain {
 
     pub fn read_record(&self, log_name: &str, height: Height) -> Vec<u8> {
         let log = HeightLog::open(self.get_path("nodes/0/data").join(log_name)).unwrap();
-        log.read(height.0).unwrap().unwrap()
+        log.read(height.0).unwrap().unwrap_or_else(|| panic!("{log_name} lacks height {height}"))
     }
 
+    /// A killed node can hold one further block, which it has not executed.
     pub fn get_tip_height(&self) -> u64 {
-        *HeightLog::open(self.get_path("nodes/0/data/blocks")).unwrap().get_range().unwrap().end()
+        *HeightLog::open(self.get_path("nodes/0/data/results")).unwrap().get_range().unwrap().end()
     }
 
     pub fn load_identity(&self, node_index: usize) -> Identity {

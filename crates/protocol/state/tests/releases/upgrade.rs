@@ -9,6 +9,14 @@ use dervanta_types::*;
 
 use crate::stored_chain::*;
 
+/// Counts the items that a transaction without a precondition can take from their accounts.
+fn count_unversioned_items(state: &State) -> usize {
+    (0..state.ledger.get_summary().item_count)
+        .filter_map(|index| state.ledger.get_item(ItemId(index)))
+        .filter(|item| matches!(item.owner, Owner::Account(_)) && item.version.0 == 0)
+        .count()
+}
+
 /// Covers the end of an epoch, each phase of a DKG, a key change that is not logged, and a closed draw.
 fn check_upgrade_after_each_height(archive_name: &str) {
     let chain = StoredChain::unpack_fixture(archive_name);
@@ -26,6 +34,7 @@ fn check_upgrade_after_each_height(archive_name: &str) {
         state.check_header(&block.block.header).unwrap();
         state.execute_block(&block);
         assert_eq!(state.tip.version, 5);
+        assert_eq!(count_unversioned_items(&state), 0);
         source.check_header(&stored_block.block.header).unwrap();
         // The choice between the two versions can follow the beacon, so it must not affect a winner.
         for settled in source.execute_block(&stored_block).executed_block.results.settled_draws {
@@ -85,6 +94,7 @@ fn stored_blocks_replay_to_the_same_roots_and_results() {
         ("version-3/scheduled-devnet.tar.xz", (2, 10)),
         ("version-3/devnet.tar.xz", (3, 83)),
         ("version-4/devnet.tar.xz", (4, 150)),
+        ("version-4/signal-devnet.tar.xz", (4, 9)),
     ] {
         let chain = StoredChain::unpack_fixture(archive_name);
         let tip = chain.replay_blocks(chain.load_genesis()).tip;
@@ -129,4 +139,22 @@ fn upgrade_before_at_and_after_a_scheduled_version_3_replaces_that_schedule() {
         }
         source.execute_block(&create_empty_block(&source, scheduled_version));
     }
+}
+
+#[test]
+fn chain_of_version_4_keeps_it_until_the_scheduled_height_and_keeps_its_item_versions() {
+    let chain = StoredChain::unpack_fixture("version-4/signal-devnet.tar.xz");
+    let mut state = chain.replay_blocks(chain.load_genesis());
+    let (item_count, version_height) =
+        (count_unversioned_items(&state), state.membership.get_version_height());
+    assert!(item_count > 0 && version_height > Height(0));
+    execute_empty_block(&mut state);
+    assert_eq!(list_valid_versions(&state), [4]);
+
+    state.membership.schedule_version(5);
+    assert_eq!(list_valid_versions(&state), [5]);
+    execute_empty_block(&mut state);
+    assert_eq!(list_valid_versions(&state), [5]);
+    assert_eq!(count_unversioned_items(&state), item_count);
+    assert_eq!(state.membership.get_version_height(), version_height);
 }

@@ -210,7 +210,7 @@ fn sample_config(has_forgers: bool, random: &mut Random) -> SimulationConfig {
     let mut config = SimulationConfig::new(random.random(), validator_count);
     config.has_real_keys = true;
     config.spare_node_count = if has_forgers { REPLACED_COUNT } else { 0 };
-    config.protocol_version = random.random_range(2..=2 * PROTOCOL_VERSION).min(PROTOCOL_VERSION);
+    config.protocol_version = random.random_range(2..=8).min(PROTOCOL_VERSION);
     let parameters = &mut config.parameters;
     (parameters.round_interval_ms, parameters.epoch_length) = (ROUND_INTERVAL_MS, 4);
     parameters.max_block_bytes = 2 * MAX_BATCH_BYTES as u32;

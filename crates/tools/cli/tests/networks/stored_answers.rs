@@ -19,6 +19,7 @@ pub async fn compare_answers(chain: &StoredDevnet, archive_name: &str, file_name
     assert!(command.status().unwrap().success());
     let mut answers = read_answers(chain, file_name);
     return_deposits(&mut answers);
+    answers.iter_mut().for_each(assign_item_versions);
     compare_recorded_answers(chain, answers).await;
 }
 
@@ -59,6 +60,18 @@ fn return_deposits(answers: &mut [Value]) {
         let balance =
             &mut find_body(answers, &format!("/v1/accounts/{}", draw["creator"]))["balance"];
         *balance = (parse_amount(balance) + parse_amount(&draw["deposit"])).to_string().into();
+    }
+}
+
+/// Applies the migration that gives version 1 to each item of an account without a sequence number.
+fn assign_item_versions(value: &mut Value) {
+    if value["owner"]["account"].is_u64() && value["listing_sequence"] == 0 {
+        value["listing_sequence"] = 1.into();
+    }
+    match value {
+        Value::Object(fields) => fields.values_mut().for_each(assign_item_versions),
+        Value::Array(elements) => elements.iter_mut().for_each(assign_item_versions),
+        _ => {}
     }
 }
 

@@ -4,18 +4,21 @@ use std::cmp::Reverse;
 use std::fs;
 use std::ops::Range;
 
-use dervanta_devnet::testing::find_events;
+use dervanta_client::NodeClient;
+use dervanta_devnet::testing::{find_events, poll_until_some};
 use dervanta_types::Height;
+use dervanta_types::api::StatusResponse;
 use dervanta_types::marketplace::PrizeEntry;
 use serde_json::{Value, json};
 
 use crate::stored_answers::{compare_recorded_answers, read_answers};
-use crate::stored_devnet::StoredDevnet;
+use crate::stored_devnet::{DEVNET, StoredDevnet};
 use crate::version2::{
     check_proofs_and_checkpoints, check_receipts, check_wallets_and_transaction_files,
 };
 
 const PORTS: Range<u16> = 18_721..18_733;
+const SIGNAL_PORTS: Range<u16> = 18_741..18_753;
 /// Nodes 1 and 2 have executed this block.
 const LAST_STORED_HEIGHT: Height = Height(151);
 const LAST_PUBLISHED_HEIGHT: u64 = 128;
@@ -121,4 +124,81 @@ async fn continues_from_different_tips_with_every_stored_format() {
     check_proofs_and_checkpoints(&chain, &format!("checkpoints/{chain_id}"));
     check_market(&chain);
     check_wallets_and_transaction_files(&chain, SWAP_HEIGHT);
+}
+
+fn connect_node(chain: &StoredDevnet, index: usize) -> NodeClient {
+    NodeClient::new(&chain.devnet.get_manifest().nodes[index].api_url)
+}
+
+async fn get_status(chain: &StoredDevnet, index: usize) -> StatusResponse {
+    connect_node(chain, index).get_status().await.unwrap()
+}
+
+/// Returns the height at which node 0 logs the event `name`.
+async fn wait_for_event_height(chain: &StoredDevnet, name: &str) -> Height {
+    let event = poll_until_some(name, async || find_events(&chain.devnet, 0, name).pop()).await;
+    event.get_field("height").unwrap()
+}
+
+/// Buys a play with the scoped key, and returns its height. The command verifies the result.
+fn buy_play(chain: &StoredDevnet) -> Height {
+    let play = chain.run_command(
+        "prize-table play 0 --total 5 --min-top-prizes 1 --grant 0 \
+         --wallet devnet/wallets/scoped.json",
+    );
+    assert_eq!(play["status"], "applied");
+    Height(play["height"].as_u64().unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn activates_version_5_by_signal_and_keeps_records_and_signatures() {
+    let mut chain = StoredDevnet::open_archive(4, "signal-devnet.tar.xz", SIGNAL_PORTS).await;
+    chain.start_nodes(0..4).await;
+    let protocol = get_status(&chain, 0).await.protocol;
+    assert_eq!((protocol.version, protocol.supported_version), (4, 5));
+    assert_eq!((protocol.signal_count, protocol.activation_height), (0, None));
+    let old_play_height = buy_play(&chain);
+
+    for index in 0..3 {
+        chain.devnet.edit_node_command(index, |command| command.push("--signal-version=5".into()));
+        chain.start_nodes([index]).await;
+    }
+    wait_for_event_height(&chain, "version_scheduled").await;
+    // Node 3 has not signalled, and learns of the activation from its peers.
+    chain.devnet.kill_node(3);
+    while get_status(&chain, 0).await.protocol.version < 5 {
+        buy_play(&chain);
+    }
+    let activation_height = wait_for_event_height(&chain, "version_started").await;
+    buy_play(&chain);
+    chain.start_nodes([3]).await;
+    chain.devnet.kill_node(2);
+
+    let last_old_height = activation_height.get_previous().unwrap();
+    for (height, version) in [(last_old_height, 4), (activation_height, 5)] {
+        let block = connect_node(&chain, 0).get_block(height).await.unwrap();
+        assert_eq!(block.header.unwrap().version, version);
+    }
+    assert_eq!(get_status(&chain, 3).await.protocol.version, 5);
+    chain.run_command(&format!("prize-table verify {old_play_height} 0"));
+    for arguments in [
+        "transaction send devnet/acceptance.json",
+        "transaction send devnet/transfer.json",
+        "item buy 2 --price 25 --wallet devnet/wallets/account-1.json",
+        "draw buy 0 --tickets 2 --wallet devnet/wallets/account-2.json",
+    ] {
+        assert_eq!(chain.run_command(arguments)["status"], "applied", "{arguments}");
+    }
+    chain.workspace.wait_for_result(&format!("draw verify 0 {DEVNET}"), |_| true);
+
+    let chain_id = chain.devnet.get_manifest().chain_id;
+    chain.workspace.wait_for_result(
+        &format!(
+            "history verify devnet/history --chain-id {chain_id} --checkpoint-directory verifier"
+        ),
+        |report| report["last_height"].as_u64() > Some(activation_height.0),
+    );
+    for index in 0..4 {
+        assert_eq!(find_events(&chain.devnet, index, "peer_banned"), []);
+    }
 }

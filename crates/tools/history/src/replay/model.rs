@@ -67,8 +67,8 @@ pub struct Model {
     pub(super) ordered_records: Vec<RecordId>,
     /// From version 3, the number with which an item last left an account in the current transaction.
     pub(super) previous_sequences: BTreeMap<(ItemId, AccountId), u64>,
-    /// Protocol version of the current block.
-    pub(super) version: u32,
+    /// Protocol version of the current block. Before the first, it is 4 for any version from 4.
+    pub(crate) version: u32,
     pub(super) totals: BlockTotals,
     pub(super) burned: u64,
     /// The fees that the validators' pool has received, less the income that owners have withdrawn.
@@ -116,6 +116,7 @@ impl Model {
     ) -> Self {
         let (accounts, items) = (accounts.into(), items.into());
         let item_bytes = items.sum_values(|item| measure_item(&item.name)) as u64;
+        let summary = header.state.get_summary().expect("genesis has version 2");
         let mut model = Self {
             state_bytes: ACCOUNT_STATE_BYTES * accounts.len() as u64 + item_bytes,
             accounts: Table::new(accounts),
@@ -124,7 +125,7 @@ impl Model {
             draws: Table::default(),
             market: MarketRecords::default(),
             metered_bytes: 0,
-            bonds: header.state.get_summary().expect("genesis has version 2").ledger.bonds,
+            bonds: summary.ledger.bonds,
             ticket_lists: BTreeMap::new(),
             finished_draws: BTreeSet::new(),
             finished_draw_bytes: 0,
@@ -133,7 +134,7 @@ impl Model {
             randomness: Hash::ZERO,
             ordered_records: Vec::new(),
             previous_sequences: BTreeMap::new(),
-            version: header.version,
+            version: if summary.extension.is_some() { 4 } else { header.version },
             totals: BlockTotals::default(),
             burned: 0,
             pooled: 0,
@@ -220,6 +221,9 @@ impl Model {
         if self.version < 4 && input.version >= 4 {
             self.return_deposits();
         }
+        if self.version < 4 && input.version >= 5 {
+            self.assign_item_versions();
+        }
         (self.version, self.totals) = (input.version, BlockTotals::default());
         self.randomness = input.randomness;
         self.remove_finished_draws();
@@ -267,6 +271,15 @@ impl Model {
             let draw = self.draws.edit_record(id.to_index());
             let (creator, deposit) = (draw.creator, std::mem::take(&mut draw.deposit));
             self.credit_account(creator, deposit.0);
+        }
+    }
+
+    fn assign_item_versions(&mut self) {
+        for index in 0..self.items.get_records().len() {
+            let item = self.items.get_records().read_record(index);
+            if matches!(item.owner, Owner::Account(_)) && item.version.0 == 0 {
+                self.items.edit_record(index).version.0 = 1;
+            }
         }
     }
 

@@ -414,6 +414,18 @@ fn agrees_with_ledger_and_conserves_coins_and_items() {
 }
 
 #[test]
+fn agrees_with_ledger_on_the_item_versions_after_an_upgrade() {
+    for (versions, expected_version) in [([3, 5, 5], 1), ([3, 4, 5], 0), ([5, 5, 5], 0)] {
+        let mut chain = TestChain::new(ACCOUNT_COUNT, 3, 1 << 40);
+        for (version, offset_ms) in versions.into_iter().zip(1..) {
+            chain.version = version;
+            chain.execute_block(GENESIS_TIME_MS + offset_ms, &[]);
+        }
+        assert_eq!(chain.model.items.get_records()[2].version.0, expected_version, "{versions:?}");
+    }
+}
+
+#[test]
 fn agrees_with_ledger_on_an_item_that_returns_within_a_group() {
     let (item, price) = (ItemId(0), Amount(1));
     for (sequence, is_stale) in [(5, true), (10, false)] {
