@@ -12,5 +12,7 @@ bounds the read.
 **Tests.** `continues_at_the_page_that_a_node_has_refused`, `read_of_pages_has_no_total_timeout`, and their counterparts in
 `load.test.ts` and `hedging.test.ts`.
 
-**Cost.** If every endpoint is faulty and slow, only the caller ends the read early. Ticket lists still restart at their first
-page.
+**Cost.** If every endpoint is faulty and slow, only the caller ends the read early.
+
+**Ticket lists** and ticket proofs had the same fault, and now repeat a later page in the same way
+(`continues_a_ticket_list_at_the_refused_page`, `ticket-pages.test.ts`). No test covers the pages of a ticket proof.

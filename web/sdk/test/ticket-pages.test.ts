@@ -14,12 +14,15 @@ import { VECTORS } from './support/vectors.js';
 
 const PURCHASE_COUNT = 55_000;
 
-/** Downloads a list whose purchase `i` has the buyer `i`. The page at `failingCursor` fails. */
-async function downloadPurchases(failingCursor?: number): Promise<Purchase[]> {
+/** Downloads a list whose purchase `i` has the buyer `i`. The page at `failingCursor` fails `failureCount` times. */
+async function downloadPurchases(
+  failingCursor?: number,
+  failureCount = Infinity,
+): Promise<Purchase[]> {
   const endpoint = await startProxy('', /./, ({ url }) => {
     const query = new URLSearchParams(url.split('?')[1]);
     const [cursor, length] = [Number(query.get('cursor')), Number(query.get('limit'))];
-    if (cursor === failingCursor) throw new Error('the mock drops the connection');
+    if (cursor === failingCursor && failureCount-- > 0) throw new Error('the mock drops the connection');
     const purchases = Array.from({ length }, (_, index) => ({
       buyer: cursor + index,
       ticket_count: 1,
@@ -41,6 +44,10 @@ test('yields concurrent pages in order, with a short last page', async () => {
   const purchases = await downloadPurchases();
   expect(purchases).toHaveLength(PURCHASE_COUNT);
   expect(purchases.findIndex(({ buyer }, index) => buyer !== index)).toBe(-1);
+});
+
+test('continues at a later page that has failed twice', async () => {
+  expect(await downloadPurchases(20_000, 2)).toHaveLength(PURCHASE_COUNT);
 });
 
 test.each([20_000, 50_000])('fails if the page at cursor %i fails', async (cursor) => {

@@ -32,6 +32,7 @@ import {
 } from '../verify/proofs.js';
 import type { BlockReference } from './ancestor-ids.js';
 import { type Attempt, CONCURRENT_REQUEST_COUNT } from './attempt.js';
+import { retryPage } from './page-retries.js';
 
 /** Returns an unverified proof with its verified state. History never changes, so any state does. */
 async function fetchHistoryProof<Proof>(
@@ -116,7 +117,8 @@ export async function fetchTicketProof(attempt: Attempt, drawId: number, account
     page.nextCursor !== null && leaves.length * PURCHASES_PER_LEAF < draw.purchaseCount;
   ) {
     checkEntryCount(MAX_PAGE_SIZE, page.leaves.length);
-    const response = await fetchPage(page.nextCursor);
+    const cursor = page.nextCursor;
+    const response = await retryPage(() => fetchPage(cursor), attempt.signal);
     page = response.proof;
     leafPagesJson.push(checkObject(response.json.proof).leaves);
     leaves.push(...page.leaves);

@@ -14,6 +14,7 @@ import { verifyMarketRecord } from '../verify/market.js';
 import { checkEntryCount, verifyRecord } from '../verify/proofs.js';
 import { type Attempt, CONCURRENT_REQUEST_COUNT } from './attempt.js';
 import { fetchFinishedDraw } from './history.js';
+import { retryPage } from './page-retries.js';
 
 /** Anybody can create accounts with a key, so a lookup proves only this many. */
 const MAX_ACCOUNT_COUNT = 50;
@@ -140,7 +141,7 @@ export async function* fetchTicketPages(
   };
   const pages: Promise<Purchase[]>[] = [];
   for (let cursor = 0; cursor < draw.purchaseCount; cursor += TICKET_PAGE_SIZE) {
-    const page = fetchPage(cursor);
+    const page = cursor === 0 ? fetchPage(0) : retryPage(() => fetchPage(cursor), signal);
     // A failure surfaces when its page is awaited, and must not count as unhandled before that.
     page.catch(() => undefined);
     if (pages.push(page) === CONCURRENT_REQUEST_COUNT) yield* await Promise.all(pages.splice(0, 1));

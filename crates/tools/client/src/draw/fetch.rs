@@ -85,9 +85,12 @@ impl Client {
         let mut pages = stream::iter((0..draw.purchase_count).step_by(MAX_PAGE_SIZE))
             .map(|cursor| async move {
                 let expected_count = MAX_PAGE_SIZE.min(total_count - cursor as usize);
-                let page = node
-                    .get_tickets_at(draw_id, root_height, cursor, expected_count, options)
-                    .await?;
+                let fetch_page =
+                    || node.get_tickets_at(draw_id, root_height, cursor, expected_count, options);
+                let page = match cursor {
+                    0 => fetch_page().await?,
+                    _ => self.endpoints.retry_page(fetch_page).await?,
+                };
                 check_entry_count(expected_count, page.purchases.len())?;
                 Ok::<_, NodeError>(page.purchases)
             })

@@ -8,6 +8,7 @@ use dervanta_types::*;
 use serde::Serialize;
 
 use crate::VerificationError::{MissingField, TicketListMismatch};
+use crate::endpoints::Endpoints;
 use crate::read::check_entry_count;
 use crate::{
     Client, ClientError, NodeClient, NodeError, VerificationError, VerifiedState, Verifier,
@@ -133,7 +134,9 @@ impl Client {
         // The hash chain of protocol version 1 has no leaves to prove.
         if draw.ticket_list_format == TicketListFormat::Tree {
             let tickets = (self.endpoints)
-                .read_with_failover(|node| fetch_ticket_leaves(node, draw_id, &draw, account))
+                .read_with_failover(|node| {
+                    fetch_ticket_leaves(&self.endpoints, node, draw_id, &draw, account)
+                })
                 .await?;
             let is_decided = matches!(tickets.result, Some(TicketResult::Won | TicketResult::Lost));
             if tickets.is_complete || is_decided && draw.purchase_count as usize > MAX_PAGE_SIZE {
@@ -150,6 +153,7 @@ impl Client {
 
 /// Pages must be full, so the proven `purchase_count` bounds their number.
 async fn fetch_ticket_leaves(
+    endpoints: &Endpoints,
     node: &NodeClient,
     draw_id: DrawId,
     draw: &Draw,
@@ -159,7 +163,11 @@ async fn fetch_ticket_leaves(
     while let Some(start) = cursor
         && (leaves.len() as u64) < draw.get_ticket_root().leaf_count
     {
-        let page = node.get_ticket_proof(draw_id, account, start).await?.proof;
+        let fetch_page = || node.get_ticket_proof(draw_id, account, start);
+        let page = match leaves.is_empty() {
+            true => fetch_page().await?.proof,
+            false => endpoints.retry_page(fetch_page).await?.proof,
+        };
         cursor = page.next_cursor;
         if cursor.is_some() {
             check_entry_count(MAX_TICKET_LEAF_COUNT, page.leaves.len())?;

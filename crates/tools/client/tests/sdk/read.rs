@@ -9,6 +9,7 @@ use dervanta_types::api::{ErrorCode, MAX_PAGE_SIZE};
 use dervanta_types::*;
 use futures::future::join_all;
 
+use crate::load_balancer::{connect_endpoints, create_error, start_proxy};
 use crate::mock::Fault::*;
 use crate::mock::*;
 
@@ -165,6 +166,29 @@ async fn verifies_draw_before_and_after_settlement() {
     let expected_status =
         DrawStatus::Settled { closing_height: Height(2), winners: closed.winners };
     assert_eq!(settled.draw.status, expected_status);
+}
+
+/// The node serves the first page only once, and refuses the second twice.
+#[tokio::test]
+async fn continues_a_ticket_list_at_the_refused_page() {
+    let chain = create_chain(5000);
+    close_draw(&chain, MAX_PAGE_SIZE as u32 + 1);
+    chain.lock().produce_beacon();
+    let (mut first_page_count, mut refusal_count) = (0, 0);
+    let url = start_proxy(&chain, move |path| {
+        if !path.contains("/tickets") {
+            return None;
+        }
+        if path.contains("cursor=0") {
+            first_page_count += 1;
+            return (first_page_count > 1).then(|| create_error(429, "overloaded"));
+        }
+        refusal_count += 1;
+        (refusal_count <= 2).then(|| create_error(429, "overloaded"))
+    });
+    let client = connect_endpoints(&chain, vec![url.await]).await;
+    let draw = client.verify_draw(DrawId(0)).await.unwrap();
+    assert_eq!(draw.purchases.len(), MAX_PAGE_SIZE + 1);
 }
 
 #[tokio::test]
