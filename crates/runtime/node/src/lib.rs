@@ -22,6 +22,7 @@ mod process_metrics;
 mod protocol_metrics;
 mod run;
 mod safety_log;
+pub mod stage_log;
 mod stages;
 mod sync_threads;
 mod upgrade;

@@ -6,13 +6,16 @@ use dervanta_consensus::{Action, SafetyRecord, Status};
 use dervanta_types::{Height, View};
 
 use crate::metrics::Metrics;
+use crate::stage_log::StageLog;
 
 #[derive(Default)]
 struct Timeline {
-    /// Known once the block is final.
+    /// Known once the block is final, like `timestamp_ms`.
+    height: Height,
     timestamp_ms: Option<u64>,
     /// Wall-clock time at which each stage was first seen.
     stage_times_ms: BTreeMap<&'static str, u64>,
+    log: StageLog,
 }
 
 /// Derives the stages from the replica's status and actions, so the replica needs no probes.
@@ -42,6 +45,7 @@ impl StageTimer {
             match action {
                 Action::AppendSafetyRecord(SafetyRecord::Block(..)) => has_body = true,
                 Action::Execute(final_block) => {
+                    self.current.height = final_block.get_height();
                     self.current.timestamp_ms = Some(final_block.block.header.timestamp_ms)
                 }
                 _ => {}
@@ -71,12 +75,18 @@ impl StageTimer {
 impl Timeline {
     fn mark_stages<const N: usize>(&mut self, unix_ms: u64, stages: [(&'static str, bool); N]) {
         for (stage, _) in stages.into_iter().filter(|&(_, is_reached)| is_reached) {
-            self.stage_times_ms.entry(stage).or_insert(unix_ms);
+            self.stage_times_ms.entry(stage).or_insert_with(|| {
+                self.log.record_stage(stage, unix_ms);
+                unix_ms
+            });
         }
     }
 
-    /// A height that was fetched while catching up says nothing about the critical path.
     fn report_stages(self, metrics: &Metrics) {
+        if let Some(timestamp_ms) = self.timestamp_ms {
+            self.log.write_event(self.height, timestamp_ms);
+        }
+        // A height that was fetched while catching up says nothing about the critical path.
         if let Some(timestamp_ms) = self.timestamp_ms
             && self.stage_times_ms.contains_key("header")
         {

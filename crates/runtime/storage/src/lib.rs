@@ -24,8 +24,8 @@ mod write_guard;
 pub use error::{Result, StorageError};
 pub use file_system::{
     DataFile, EntryKind, FileCursor, FileSystem, OpenFile, OpenMode, OsFileSystem, StagedFile,
-    StoragePath, create_directory, create_directory_with_mode, read_file_within, set_fsync_delay,
-    write_file_atomically,
+    StoragePath, create_directory, create_directory_with_mode, get_fsync_time, read_file_within,
+    set_fsync_delay, write_file_atomically,
 };
 pub use height_log::{HeightLog, HeightSet, MAX_HEIGHT_RECORD_BYTES};
 pub use lock::DirectoryLock;

@@ -28,11 +28,21 @@ pub struct Process(Child);
 impl Process {
     /// Starts `command`, and appends its output to `log_path`.
     pub fn spawn(command: &[String], log_path: &Path) -> Result<Self> {
+        Self::spawn_with_variables(command, log_path, &[])
+    }
+
+    /// Like [`Self::spawn`], and adds `variables` to the environment.
+    pub fn spawn_with_variables(
+        command: &[String],
+        log_path: &Path,
+        variables: &[(&str, String)],
+    ) -> Result<Self> {
         let log_file = (File::options().create(true).append(true).open(log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
         let (program, arguments) = command.split_first().context("command is empty")?;
         Command::new(program)
             .args(arguments)
+            .envs(variables.iter().cloned())
             .stdin(Stdio::null())
             .stdout(log_file.try_clone()?)
             .stderr(log_file)

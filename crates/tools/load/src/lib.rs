@@ -49,7 +49,9 @@ pub use sender::EXPIRY_DISTANCE;
 pub use session::Session;
 pub use shard::Shard;
 pub use stages::{CriticalPath, Stage, StageOrigin, StagePercentiles, StageTotals};
-pub use statistics::{BlockSummary, LatencyPercentiles, NodeStatistic, OutcomeCounts};
+pub use statistics::{
+    BlockSummary, LatencyPercentiles, NodeStatistic, OutcomeCounts, find_percentile,
+};
 pub use trace::{TraceEntry, TraceError, parse_trace};
 pub use traffic::{KindTotals, KindTraffic, Traffic};
 pub use usage::{BlockUsage, create_flood_operation};

@@ -82,7 +82,7 @@ impl LatencyPercentiles {
 
 /// Returns the nearest-rank percentile of `total_count` values, if it is among the lowest ones,
 /// `sorted_values`.
-pub(super) fn find_percentile<T: Copy>(
+pub fn find_percentile<T: Copy>(
     sorted_values: &[T],
     total_count: usize,
     percent: usize,

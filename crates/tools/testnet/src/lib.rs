@@ -29,8 +29,9 @@ pub use self::churn::{
 #[cfg(target_os = "linux")]
 pub use self::emulation::{EmulateOptions, run_emulation};
 pub use self::host::{
-    HostPhase, HostRecord, HostSample, LogMessage, NodeExit, NodePhase, NodeStart, Observation,
-    StartCause, StartOptions, run_host,
+    HeightTimes, HostPhase, HostRecord, HostSample, LogMessage, MachineCounters, NodeExit,
+    NodePhase, NodeStart, Observation, PhaseTime, StartCause, StartOptions, ThreadTime, TimeRecord,
+    run_host,
 };
 pub use self::load::{
     FloodCounts, GeneratorSample, LoadOptions, LoadRecord, LoadStep, LoadSummary, run_load,

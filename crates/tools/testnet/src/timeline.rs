@@ -2,9 +2,11 @@
 
 use std::fmt;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use dervanta_plan::Plan;
 use dervanta_types::clock::get_unix_time_ms;
 
 /// Time between the samples of a time series, and between progress lines.
@@ -24,6 +26,15 @@ impl Timeline {
     pub fn get_offset_ms(self) -> i64 {
         let start_ms = self.start_time.saturating_mul(1000);
         get_unix_time_ms().checked_signed_diff(start_ms).unwrap_or(i64::MIN)
+    }
+
+    /// Returns the Unix times of each phase of `plan`.
+    pub fn list_periods_ms(self, plan: &Plan) -> Vec<Range<u64>> {
+        let get_time_ms = |offset: Duration| {
+            self.start_time.saturating_mul(1000).saturating_add(offset.as_millis() as u64)
+        };
+        let ranges = plan.list_phase_ranges().into_iter();
+        ranges.map(|range| get_time_ms(range.start)..get_time_ms(range.end)).collect()
     }
 
     /// Fails if `end_ms`, the offset at which a command ends, has passed.

@@ -11,7 +11,7 @@ pub use self::cursor::FileCursor;
 pub use self::data_file::{DataFile, StagedFile};
 pub(crate) use self::height_directory::HeightDirectory;
 pub use self::interface::{EntryKind, FileSystem, OpenFile, OpenMode};
-pub use self::operating_system::{OsFileSystem, read_file_within, set_fsync_delay};
+pub use self::operating_system::{OsFileSystem, get_fsync_time, read_file_within, set_fsync_delay};
 pub use self::path::StoragePath;
 use crate::error::Result;
 

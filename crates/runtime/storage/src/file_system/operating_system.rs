@@ -7,8 +7,9 @@ use std::os::unix::fs::{
     DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, lchown,
 };
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::interface::{EntryKind, FileSystem, OpenFile, OpenMode};
 
@@ -16,14 +17,24 @@ use super::interface::{EntryKind, FileSystem, OpenFile, OpenMode};
 const SERIAL_PATHS: [&str; 4] = ["serial", "device/serial", "../serial", "../device/serial"];
 
 static FSYNC_DELAY: OnceLock<Duration> = OnceLock::new();
+static FSYNC_TIME_US: AtomicU64 = AtomicU64::new(0);
 
 /// Emulates a slow disk: adds `delay` to each fsync of [`OsFileSystem`]. Only the first call counts.
 pub fn set_fsync_delay(delay: Duration) {
     FSYNC_DELAY.get_or_init(|| delay);
 }
 
-fn wait_for_fsync_delay() {
+/// Returns the time that this process's threads have spent in the fsyncs of [`OsFileSystem`].
+pub fn get_fsync_time() -> Duration {
+    Duration::from_micros(FSYNC_TIME_US.load(Ordering::Relaxed))
+}
+
+fn run_fsync(fsync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    let start_time = Instant::now();
     FSYNC_DELAY.get().copied().into_iter().for_each(std::thread::sleep);
+    let result = fsync();
+    FSYNC_TIME_US.fetch_add(start_time.elapsed().as_micros() as u64, Ordering::Relaxed);
+    result
 }
 
 /// The real file system.
@@ -93,8 +104,8 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        wait_for_fsync_delay();
-        File::open(directory)?.sync_all()
+        let file = File::open(directory)?;
+        run_fsync(|| File::sync_all(&file))
     }
 
     fn lock_directory(&self, directory: &Path) -> io::Result<Box<dyn Debug + Send + Sync>> {
@@ -122,13 +133,11 @@ impl OpenFile for File {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        wait_for_fsync_delay();
-        File::sync_data(self)
+        run_fsync(|| File::sync_data(self))
     }
 
     fn sync_all(&self) -> io::Result<()> {
-        wait_for_fsync_delay();
-        File::sync_all(self)
+        run_fsync(|| File::sync_all(self))
     }
 }
 

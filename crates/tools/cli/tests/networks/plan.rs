@@ -103,6 +103,11 @@ fn applies_every_action_and_records_one_chain() {
         let last_phase = host.phases.last().unwrap();
         assert!(last_phase.nodes.iter().all(|node| node.resident_mib > 0 && !node.has_lied));
         assert!(host.phases.iter().any(|phase| phase.summed_block_count > 0));
+        let mut heights = host.time.phases.iter().flat_map(|phase| phase.heights.values());
+        assert!(heights.any(|stages| stages.iter().all(|times_ms| !times_ms.is_empty())));
+        let mut main_threads =
+            host.time.phases.iter().filter_map(|phase| phase.threads.get("main"));
+        assert!(!cfg!(target_os = "linux") || main_threads.any(|thread| thread.running_us > 0));
         for observation in &host.observations {
             let head = (observation.block_id, observation.state_root);
             assert_eq!(*heads.entry(observation.height).or_insert(head), head);

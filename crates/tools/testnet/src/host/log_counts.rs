@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use dervanta_devnet::log::{LogEvent, parse_events};
+use dervanta_devnet::log::LogEvent;
 
 use super::record::LogMessage;
 
@@ -17,9 +17,9 @@ const MAX_EXAMPLE_LENGTH: usize = 240;
 pub(super) struct LogCounts(BTreeMap<String, (u64, String)>);
 
 impl LogCounts {
-    pub fn count_lines(&mut self, log: &str) {
-        for event in parse_events(log) {
-            let Some(message) = extract_message(&event) else { continue };
+    pub fn count_events(&mut self, events: &[LogEvent]) {
+        for event in events {
+            let Some(message) = extract_message(event) else { continue };
             if self.0.len() < MAX_COUNTED_MESSAGE_COUNT || self.0.contains_key(&message) {
                 let create_entry = || (0, truncate_text(&event.to_string(), MAX_EXAMPLE_LENGTH));
                 self.0.entry(message).or_insert_with(create_entry).0 += 1;
@@ -62,18 +62,20 @@ pub(super) fn truncate_text(text: &str, max_length: usize) -> String {
 
 #[cfg(test)]
 mod tests {
+    use dervanta_devnet::log::parse_events;
+
     use super::*;
 
     #[test]
     fn groups_lines_that_differ_in_fields_and_numbers() {
         let mut counts = LogCounts::default();
-        counts.count_lines(
+        counts.count_events(&parse_events(
             r#"{"level":"INFO","message":"started","height":1}
             {"level":"ERROR","message":"no source"}
             {"level":"WARN","message":"peer 7 is slow","delay":3,"cause":"a b"}
             {"level":"WARN","message":"peer 81 is slow","delay":4}
             thread 'main' (12) panicked at run.rs:5:9:"#,
-        );
+        ));
         let messages = counts.list_messages();
         let actual: Vec<_> = messages.iter().map(|entry| (&*entry.message, entry.count)).collect();
         let expected = [

@@ -5,25 +5,64 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use nix::sys::statvfs::statvfs;
-use procfs_core::{ExplicitSystemInfo, FromRead, FromReadSI, KernelStats, LoadAverage, Meminfo};
+use procfs_core::{
+    CpuInfo, ExplicitSystemInfo, FromRead, FromReadSI, KernelStats, LoadAverage, Meminfo,
+};
 
+use super::time_record::MachineCounters;
+
+/// Linux fixes the unit of the CPU times in `/proc`.
+pub(super) const TICKS_PER_SECOND: u64 = 100;
 pub(super) const BYTES_PER_MIB: u64 = 1 << 20;
 /// Unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
 
-/// Returns the CPU time that all cores have spent in programs and in the kernel since boot.
-pub(super) fn read_cpu_ms() -> u64 {
-    // Linux fixes the tick for user space, and the CPU times need no other setting.
+/// Returns the counters since boot. Those of TCP are of this process's network namespace.
+pub(super) fn read_counters() -> MachineCounters {
+    // The CPU times need no other setting than the tick.
     let system = ExplicitSystemInfo {
-        ticks_per_second: 100,
+        ticks_per_second: TICKS_PER_SECOND,
         boot_time_secs: 0,
         page_size: 0,
         is_little_endian: true,
     };
-    KernelStats::from_file("/proc/stat", &system).map_or(0, |KernelStats { total, .. }| {
-        let interrupt_ms = total.irq_ms().into_iter().chain(total.softirq_ms()).sum::<u64>();
-        total.user_ms() + total.nice_ms() + total.system_ms() + interrupt_ms
-    })
+    let mut counters = MachineCounters::default();
+    if let Ok(KernelStats { total, .. }) = KernelStats::from_file("/proc/stat", &system) {
+        counters.user_ms = total.user_ms() + total.nice_ms();
+        counters.kernel_ms =
+            total.system_ms() + total.irq_ms().unwrap_or(0) + total.softirq_ms().unwrap_or(0);
+        counters.idle_ms = total.idle_ms() + total.iowait_ms().unwrap_or(0);
+        counters.stolen_ms = total.steal_ms().unwrap_or(0);
+    }
+    let snmp = fs::read_to_string("/proc/net/snmp").unwrap_or_default();
+    counters.sent_segment_count = find_tcp_counter(&snmp, "OutSegs").unwrap_or(0);
+    counters.retransmitted_segment_count = find_tcp_counter(&snmp, "RetransSegs").unwrap_or(0);
+    counters.new_connection_count = ["ActiveOpens", "PassiveOpens"]
+        .iter()
+        .filter_map(|name| find_tcp_counter(&snmp, name))
+        .sum();
+    counters
+}
+
+/// `procfs_core` refuses the whole file on a kernel without UDP-Lite.
+fn find_tcp_counter(snmp: &str, name: &str) -> Option<u64> {
+    let mut rows = snmp.lines().filter_map(|line| line.strip_prefix("Tcp: "));
+    let column = rows.next()?.split(' ').position(|heading| heading == name)?;
+    rows.next()?.split(' ').nth(column)?.parse().ok()
+}
+
+/// Returns the CPU time that all cores have spent in programs and in the kernel since boot.
+pub(super) fn read_cpu_ms() -> u64 {
+    let counters = read_counters();
+    counters.user_ms + counters.kernel_ms
+}
+
+/// Returns the processor's name, family and model, and whether it has AVX-512 IFMA.
+pub(super) fn read_processor() -> (String, bool) {
+    let Ok(info) = CpuInfo::from_file("/proc/cpuinfo") else { return Default::default() };
+    let fields = ["model name", "cpu family", "model"].map(|name| info.get_field(0, name));
+    let has_ifma = info.flags(0).is_some_and(|flags| flags.contains(&"avx512ifma"));
+    (fields.into_iter().flatten().collect::<Vec<_>>().join(" / "), has_ifma)
 }
 
 /// Returns the one-minute load average.
@@ -67,5 +106,17 @@ mod tests {
         let (total_mib, available_mib) = read_memory_mib();
         assert!((1..=total_mib).contains(&available_mib), "{available_mib} of {total_mib}");
         assert!(read_cpu_ms() > 0);
+    }
+
+    #[test]
+    fn counts_a_new_connection_and_its_segments() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let first = read_counters();
+        let _client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let _server = listener.accept().unwrap();
+        let mut increase = MachineCounters::default();
+        increase.add_increase(&first, &read_counters());
+        assert!(increase.new_connection_count >= 2, "{increase:?}");
+        assert!(increase.sent_segment_count >= 2, "{increase:?}");
     }
 }

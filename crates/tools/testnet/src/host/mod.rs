@@ -1,5 +1,6 @@
 //! `testnet start`: runs the nodes of one host.
 
+mod height_times;
 mod log_counts;
 mod machine;
 mod nodes;
@@ -9,6 +10,8 @@ mod planned_nodes;
 mod record;
 mod recorder;
 mod supervisor;
+mod threads;
+mod time_record;
 mod victims;
 
 use anyhow::Result;
@@ -22,6 +25,7 @@ pub use self::record::{
     StartCause,
 };
 use self::supervisor::Supervisor;
+pub use self::time_record::{HeightTimes, MachineCounters, PhaseTime, ThreadTime, TimeRecord};
 use super::Plan;
 use super::timeline::Timeline;
 

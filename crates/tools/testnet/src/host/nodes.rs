@@ -1,8 +1,8 @@
 //! The nodes of one host: their keys and their processes.
 
-use std::fs;
 use std::ops::RangeInclusive;
 use std::path::{self, Path, PathBuf};
+use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use dervanta_devnet::command::{CommandBuilder, compute_thread_count};
@@ -13,7 +13,7 @@ use dervanta_devnet::layout::Layout;
 use dervanta_devnet::process::{Process, ProcessSet};
 use dervanta_node::LogFormat;
 use dervanta_node::keys::{KeyDirectory, SigningHistory};
-use dervanta_node::upgrade_test_node;
+use dervanta_node::{stage_log, upgrade_test_node};
 use dervanta_plan::MachineProfile;
 use dervanta_storage::{DirectoryLock, StorageError, write_file_atomically};
 use dervanta_types::ChainId;
@@ -221,7 +221,15 @@ impl Host {
         command.extend(options.region.map(|region| format!("--region={region}")));
         command.extend(profile.list_node_arguments());
         command.extend_from_slice(&options.node_arguments);
-        let process = Process::spawn(&command, &layout.get_log_path(index))?;
+        let variable = options.plan.is_some().then(|| {
+            let filter = env::var("RUST_LOG").ok().filter(|filter| !filter.is_empty());
+            (
+                "RUST_LOG",
+                format!("{},{}", filter.as_deref().unwrap_or("info"), stage_log::DIRECTIVE),
+            )
+        });
+        let log_path = layout.get_log_path(index);
+        let process = Process::spawn_with_variables(&command, &log_path, variable.as_slice())?;
         let pid_path = layout.get_node_directory(index).join("node.pid");
         fs::write(&pid_path, format!("{}\n", process.get_pid()))
             .with_context(|| format!("cannot write {}", pid_path.display()))?;

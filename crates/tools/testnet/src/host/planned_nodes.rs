@@ -101,8 +101,8 @@ impl Machine for PlannedNodes<'_> {
         let executable = self.will_lie(index).then_some(&*self.byzantine_executable);
         let profile = self.profiles.get(index).copied().unwrap_or_default();
         let process = self.host.spawn_node(index, executable, self.has_partition_files, profile)?;
+        self.recorder.record_start(index, process.get_pid(), cause);
         self.processes.insert_process(index, process);
-        self.recorder.record_start(index, cause);
         Ok(())
     }
 }

@@ -12,6 +12,8 @@ use dervanta_types::{BlockId, ChainId, Height};
 use serde::{Deserialize, Serialize};
 use serde_tuple::{Deserialize_tuple, Serialize_tuple};
 
+use super::time_record::TimeRecord;
+
 /// The content of a host's output file. A node is honest while the plan does not make it lie.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct HostRecord {
@@ -47,6 +49,9 @@ pub struct HostRecord {
     pub errors: Vec<String>,
     /// Each distinct chain head that an honest node reported, in ascending order of height.
     pub observations: Vec<Observation>,
+    /// Where the time went. It is empty in the record of an earlier release.
+    #[serde(default)]
+    pub time: TimeRecord,
 }
 
 impl HostRecord {

@@ -3,6 +3,7 @@
 //! Each asynchronous method changes state only after its last await, so it can be cancelled.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::Path;
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
@@ -13,16 +14,21 @@ use dervanta_crypto::Hash;
 use dervanta_devnet::ARCHIVE_NODE_COUNT;
 use dervanta_devnet::files::{read_json_file, read_log, read_log_tail, write_compact_json};
 use dervanta_devnet::layout::BEHAVIOUR_COUNTS_FILE_NAME;
+use dervanta_devnet::log::parse_events;
 use dervanta_devnet::ports::Service;
 use dervanta_load::{NodeSample, ResourceSnapshot};
 use dervanta_types::api::StatusResponse;
+use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{BlockId, Height};
 use futures::future::join_all;
 
+use super::height_times::HeightRecorder;
 use super::log_counts::{LogCounts, truncate_text};
 use super::machine::{self, BYTES_PER_MIB};
 use super::nodes::Host;
 use super::record::*;
+use super::threads::ThreadSampler;
+use super::time_record::{MachineCounters, PhaseTime, TimeRecord};
 use crate::Plan;
 use crate::timeline::{Timeline, print_progress};
 
@@ -50,6 +56,8 @@ struct Node {
     first_sample: NodeSample,
     /// Its newest metrics, which replace those of a scrape that times out.
     last_sample: NodeSample,
+    threads: ThreadSampler,
+    heights: HeightRecorder,
 }
 
 pub(super) struct Recorder<'a> {
@@ -64,10 +72,18 @@ pub(super) struct Recorder<'a> {
     node_cpu_seconds: f64,
     /// The time and the machine's CPU time at the previous sample.
     machine_baseline: (Instant, u64),
+    /// The Unix times of each phase.
+    periods_ms: Vec<Range<u64>>,
+    /// The time and the machine's counters at the previous [`Self::sample_time`].
+    time_baseline: (Instant, MachineCounters),
+    /// The phase to which that method adds, which is past the last one after the plan's end.
+    phase_index: Option<usize>,
 }
 
 impl<'a> Recorder<'a> {
     pub fn new(host: &'a Host, plan: &Plan, timeline: Timeline) -> Result<Self> {
+        let (processor, has_ifma) = machine::read_processor();
+        let phases = vec![PhaseTime::default(); plan.phases.len()];
         let record = HostRecord {
             version: HostRecord::VERSION,
             chain_id: host.chain_id,
@@ -85,6 +101,7 @@ impl<'a> Recorder<'a> {
             log_messages: Vec::new(),
             errors: Vec::new(),
             observations: Vec::new(),
+            time: TimeRecord { processor, has_ifma, phases },
         };
         Ok(Self {
             host,
@@ -96,11 +113,14 @@ impl<'a> Recorder<'a> {
             log_offsets: BTreeMap::new(),
             node_cpu_seconds: 0.0,
             machine_baseline: (Instant::now(), machine::read_cpu_ms()),
+            periods_ms: timeline.list_periods_ms(plan),
+            time_baseline: (Instant::now(), machine::read_counters()),
+            phase_index: None,
         })
     }
 
     /// Registers a new process, which is honest until [`Self::set_lying`].
-    pub fn record_start(&mut self, index: usize, cause: StartCause) {
+    pub fn record_start(&mut self, index: usize, pid: u32, cause: StartCause) {
         let address = self.host.configuration.get_local_address(index, Service::Api);
         let empty_sample = NodeSample::parse_page("", Instant::now());
         let node = Node {
@@ -111,6 +131,8 @@ impl<'a> Recorder<'a> {
             status: None,
             first_sample: empty_sample.clone(),
             last_sample: empty_sample,
+            threads: ThreadSampler::new(pid),
+            heights: HeightRecorder::new(get_unix_time_ms()),
         };
         self.nodes.insert(index, node);
         if cause == StartCause::EmptyDisk {
@@ -142,7 +164,7 @@ impl<'a> Recorder<'a> {
     }
 
     pub fn record_unexpected_exit(&mut self, index: usize, status: ExitStatus) {
-        self.count_log_messages();
+        self.read_logs();
         let is_lying = self.nodes.remove(&index).is_some_and(|node| node.honest_time.is_none());
         let log_tail = read_log_tail(&self.host.layout.get_log_path(index));
         let mut lines: Vec<_> = log_tail.lines().rev().take(EXIT_LOG_LINE_COUNT).collect();
@@ -258,12 +280,31 @@ impl<'a> Recorder<'a> {
         print_progress(sample.offset_ms, format!("{phase_name}: {sample}"));
         self.node_cpu_seconds = 0.0;
         self.record.samples.push(sample);
-        self.count_log_messages();
+        self.sample_time();
+    }
+
+    /// Adds the time since the previous call to the phase in progress. It reads only `/proc`, so it
+    /// also covers nodes that no longer answer.
+    pub fn sample_time(&mut self) {
+        let mut unrecorded = PhaseTime::default();
+        let phase = self.phase_index.and_then(|index| self.record.time.phases.get_mut(index));
+        let phase = phase.unwrap_or(&mut unrecorded);
+        let (time, counters) = (Instant::now(), machine::read_counters());
+        let (old_time, old_counters) = std::mem::replace(&mut self.time_baseline, (time, counters));
+        phase.elapsed_ms += (time - old_time).as_millis() as u64;
+        phase.machine.add_increase(&old_counters, &counters);
+        for (&index, node) in &mut self.nodes {
+            let (elapsed, threads) = node.threads.sample_threads();
+            if index >= ARCHIVE_NODE_COUNT && node.honest_time.is_some() && !node.is_paused {
+                phase.add_threads(elapsed, threads);
+            }
+        }
     }
 
     /// Records the phase `name`, unless that is `None`, up to the last scrape, and starts the next.
     pub fn finish_phase(&mut self, name: Option<&str>) {
-        self.count_log_messages();
+        self.phase_index = Some(self.phase_index.map_or(0, |index| index + 1));
+        self.read_logs();
         let mut phase = HostPhase::default();
         for (&index, node) in &mut self.nodes {
             let first_sample = std::mem::replace(&mut node.first_sample, node.last_sample.clone());
@@ -281,18 +322,21 @@ impl<'a> Recorder<'a> {
         self.record.phases.extend(name.map(|name| HostPhase { name: name.to_owned(), ..phase }));
     }
 
-    fn count_log_messages(&mut self) {
-        for (&index, node) in &self.nodes {
+    fn read_logs(&mut self) {
+        for (&index, node) in &mut self.nodes {
             let offset = self.log_offsets.entry(index).or_default();
             let log = read_log(&self.host.layout.get_log_path(index), *offset).unwrap_or_default();
             *offset += log.len() as u64;
             if node.honest_time.is_some() {
-                self.log_counts.count_lines(&log);
+                let events = parse_events(&log);
+                self.log_counts.count_events(&events);
+                node.heights.record_events(&events, &self.periods_ms, &mut self.record.time.phases);
             }
         }
     }
 
     pub fn write_record(&mut self, path: &Path, is_complete: bool) -> Result<()> {
+        self.read_logs();
         self.record.is_complete = is_complete;
         self.record.log_messages = self.log_counts.list_messages();
         self.record.observations = (self.observations.iter())

@@ -187,6 +187,8 @@ impl<'a> Supervisor<'a> {
 
     /// Before the first phase, it only takes the metrics from which that phase is measured.
     async fn finish_phase(&mut self) {
+        // The scrape can take seconds, which belong to the next phase of the plan.
+        self.nodes.recorder.sample_time();
         self.nodes.recorder.scrape_metrics().await;
         let name = self.phase_index.map(|phase_index| &*self.plan.phases[phase_index].name);
         self.nodes.recorder.finish_phase(name);

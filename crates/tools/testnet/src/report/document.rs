@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use super::hosts::StartTimes;
 use super::phase::{PeriodReport, PhaseReport};
+use super::time::TimeReport;
 use super::timeline::TimelineInterval;
 use crate::{LoadRecord, LoadStep, LogMessage, NodeExit, Plan, StartCause};
 
@@ -48,6 +49,8 @@ pub struct TestnetReport {
     pub total: PeriodReport,
     /// Each phase.
     pub phases: Vec<PhaseReport>,
+    /// Where the time went.
+    pub time: TimeReport,
     /// The nodes that started before the first phase, by cause.
     pub initial_starts: BTreeMap<StartCause, StartTimes>,
     /// Number of exits that the plan does not contain, at any time.

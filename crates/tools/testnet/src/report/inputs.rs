@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 use walkdir::WalkDir;
 
+use crate::timeline::Timeline;
 use crate::{ChurnRecord, HostRecord, LoadRecord, NetworkRecord, Plan};
 
 const MAX_DIRECTORY_DEPTH: usize = 16;
@@ -78,10 +79,7 @@ impl Records {
 
     /// Returns the Unix times of each phase.
     pub fn list_periods_ms(&self) -> Vec<Range<u64>> {
-        let get_time_ms =
-            |offset: std::time::Duration| self.get_start_ms() + offset.as_millis() as u64;
-        let ranges = self.plan.list_phase_ranges().into_iter();
-        ranges.map(|range| get_time_ms(range.start)..get_time_ms(range.end)).collect()
+        Timeline { start_time: self.start_time }.list_periods_ms(&self.plan)
     }
 
     /// Returns the Unix time of `offset_ms` in a host's or the churn record.

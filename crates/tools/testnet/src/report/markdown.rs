@@ -7,17 +7,13 @@ use dervanta_load::{LatencyPercentiles, NodeStatistic, OutcomeCounts, Stage, Sta
 
 use super::document::{GeneratorReport, TestnetReport};
 use super::hosts::{NodeFigures, StartTimes};
-use super::markup::{escape_text, format_list, format_table};
+use super::markup::{
+    ABSENT, escape_text, format_cells, format_latency, format_list, format_option, format_seconds,
+    format_table,
+};
 use super::phase::{PeriodReport, SubsetReport};
 use super::plots::PLOTS;
 use crate::{NetworkPhase, PacketCounts, StartCause};
-
-const ABSENT: &str = "-";
-
-/// Returns a vector of the values' texts.
-macro_rules! format_cells {
-    ($($value:expr),* $(,)?) => { vec![$($value.to_string()),*] };
-}
 
 /// The verdict, the gaps, and the latency, cost and stages of each phase.
 impl Display for TestnetReport {
@@ -70,6 +66,7 @@ pub(super) fn format_report(report: &TestnetReport) -> String {
     let plots = PLOTS.iter().map(|(name, _)| format!("\n![{name}]({name}.svg)\n"));
     [
         format!("# Testnet report\n\n{report}\n"),
+        report.time.format_sections(),
         format_blocks(report),
         format_nodes(report),
         format_traffic(report),
@@ -464,18 +461,6 @@ fn format_generators(report: &TestnetReport) -> String {
 fn append_phases<'a>(headings: &[&'a str], report: &'a TestnetReport) -> Vec<&'a str> {
     let names = report.phases.iter().map(|phase| phase.period.name.as_str());
     headings.iter().copied().chain(names).collect()
-}
-
-fn format_option(value: Option<impl Display>) -> String {
-    value.map_or(ABSENT.to_owned(), |value| value.to_string())
-}
-
-fn format_seconds(time_ms: u64) -> String {
-    format!("{:.2}", time_ms as f64 / 1000.0)
-}
-
-fn format_latency(time_ms: Option<u64>) -> String {
-    time_ms.map_or("infinite".to_owned(), format_seconds)
 }
 
 fn format_percentiles(times_ms: LatencyPercentiles) -> String {

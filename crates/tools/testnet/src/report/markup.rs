@@ -1,7 +1,17 @@
 //! Markdown tables and lists.
 
+use std::fmt::Display;
+
 /// Maximum length of a list. `report.json` has the other entries.
 const MAX_LISTED_COUNT: usize = 50;
+
+pub(super) const ABSENT: &str = "-";
+
+/// Returns a vector of the values' texts.
+macro_rules! format_cells {
+    ($($value:expr),* $(,)?) => { vec![$($value.to_string()),*] };
+}
+pub(super) use format_cells;
 
 /// Returns a section whose columns are aligned in plain text too, or nothing without rows.
 pub(super) fn format_table(
@@ -47,4 +57,16 @@ pub(super) fn escape_text(text: &str) -> String {
         _ => character.escape_debug().to_string(),
     };
     text.chars().map(escape_character).collect()
+}
+
+pub(super) fn format_option(value: Option<impl Display>) -> String {
+    value.map_or(ABSENT.to_owned(), |value| value.to_string())
+}
+
+pub(super) fn format_seconds(time_ms: u64) -> String {
+    format!("{:.2}", time_ms as f64 / 1000.0)
+}
+
+pub(super) fn format_latency(time_ms: Option<u64>) -> String {
+    time_ms.map_or("infinite".to_owned(), format_seconds)
 }

@@ -13,6 +13,7 @@ mod membership;
 mod phase;
 mod plots;
 mod run;
+mod time;
 mod timeline;
 
 use std::fs;
@@ -31,6 +32,7 @@ pub use self::document::TestnetReport;
 use self::hosts::{StartTimes, merge_log_messages};
 use self::inputs::Records;
 use self::run::MergedRun;
+use self::time::TimeReport;
 use crate::Plan;
 
 const REPORT_VERSION: u32 = 1;
@@ -103,6 +105,7 @@ fn build_report(
         checked_answer_count: (loads.clone().map(|load| load.checked_answer_count))
             .fold(0, u64::saturating_add),
         compared_value_count: check.compared_value_count,
+        time: TimeReport::summarize_run(&run, &phases, configuration),
         total,
         phases,
         initial_starts: StartTimes::summarize_period(records, &(0..records.get_start_ms())),

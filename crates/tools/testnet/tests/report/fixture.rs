@@ -222,5 +222,6 @@ fn create_host(chain_id: ChainId, plan: &Plan, index: usize) -> HostRecord {
         log_messages: Vec::new(),
         errors: Vec::new(),
         observations: (1..=9).map(create_block).map(create_observation).collect(),
+        time: TimeRecord::default(),
     }
 }

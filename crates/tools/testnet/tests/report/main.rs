@@ -4,3 +4,4 @@ mod conflicts;
 mod figures;
 mod fixture;
 mod inputs;
+mod time;
