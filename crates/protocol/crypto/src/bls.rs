@@ -1,6 +1,7 @@
 //! BLS signatures and multisignatures on BLS12-381, with signatures in G1 and keys in G2.
 
 use std::fmt;
+use std::iter::Sum;
 use std::sync::{Arc, Mutex};
 
 use blst::blst_fp12;
@@ -73,6 +74,13 @@ impl SecretKey {
 
     fn sign_with_dst(&self, message: &[u8], dst: &[u8]) -> BlsSignature {
         BlsSignature((hash_to_g1(message, dst) * self.0).to_compressed())
+    }
+}
+
+/// The signature of the sum is the aggregate of the keys' signatures.
+impl<'a> Sum<&'a Self> for SecretKey {
+    fn sum<I: Iterator<Item = &'a Self>>(keys: I) -> Self {
+        Self(keys.map(|key| key.0).sum())
     }
 }
 
