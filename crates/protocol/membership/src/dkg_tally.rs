@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::{Complaint, ComplaintVerdict, Dealing};
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::{Bitmap, ValidatorId};
 use serde::{Deserialize, Serialize};
 
+use crate::encoded_size::{EncodedSize, count_list_bytes};
 use crate::error::CeremonyError;
 use crate::group_plan::GroupPlan;
 use crate::hashed::Hashed;
@@ -170,4 +171,16 @@ pub(crate) fn find_offender(
         ComplaintVerdict::FalseComplaint => (member_index, Offence::FalseComplaint),
     };
     (members[usize::from(offender_index)], offence)
+}
+
+impl EncodedSize for DkgTally {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self { dealings, dealers, reporters, complaint_queue } = self;
+        count_list_bytes(
+            dealings
+                .iter()
+                .map(|(index, dealing)| get_encoded_size(index) + dealing.count_encoded_bytes()),
+        ) + get_encoded_size(&(dealers, reporters))
+            + count_list_bytes(complaint_queue.iter().map(EncodedSize::count_encoded_bytes))
+    }
 }

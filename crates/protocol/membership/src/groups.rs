@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::{Bitmap, GroupId, GroupKey, Height, select_group_index};
 use serde::{Deserialize, Serialize};
 
+use crate::encoded_size::EncodedSize;
 use crate::hashed::Hashed;
 use crate::table::Table;
 use crate::{Group, KeyLog};
@@ -213,5 +214,25 @@ impl Groups {
         let tip_group_hash = tip_group.as_ref().map(Hashed::get_hash);
         let log_fields = (key_log.compute_hash(), logged_height);
         hash_value("dervanta/groups", &(lists, tip_group_hash, terms.get_root(), log_fields))
+    }
+}
+
+impl EncodedSize for GroupEntry {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self { group, status } = self;
+        group.count_encoded_bytes() + get_encoded_size(status)
+    }
+}
+
+impl EncodedSize for Groups {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self { active, qualified, tip_group, terms, key_log, logged_height, active_groups: _ } =
+            self;
+        active.count_encoded_bytes()
+            + qualified.count_encoded_bytes()
+            + tip_group.count_encoded_bytes()
+            + terms.count_encoded_bytes()
+            + key_log.count_encoded_bytes()
+            + get_encoded_size(logged_height)
     }
 }

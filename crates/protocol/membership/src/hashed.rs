@@ -1,15 +1,16 @@
-//! An immutable, shared value with its cached hash.
+//! An immutable, shared value with its cached hash and encoded size.
 
 use std::ops::Deref;
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::{Complaint, Dealing};
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::{Region, ValidatorId};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Group;
+use crate::encoded_size::EncodedSize;
 
 /// A value that [`Hashed`] can hold.
 pub(crate) trait Digest: Serialize {
@@ -36,13 +37,14 @@ impl Digest for Dealing {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Hashed<T: ?Sized> {
     hash: Hash,
+    size_bytes: usize,
     value: Arc<T>,
 }
 
 impl<T: Digest + ?Sized> Hashed<T> {
     pub fn new(value: impl Into<Arc<T>>) -> Self {
         let value = value.into();
-        Self { hash: value.compute_digest(), value }
+        Self { hash: value.compute_digest(), size_bytes: get_encoded_size(&*value), value }
     }
 
     pub fn get_hash(&self) -> Hash {
@@ -50,9 +52,15 @@ impl<T: Digest + ?Sized> Hashed<T> {
     }
 }
 
+impl<T: ?Sized> EncodedSize for Hashed<T> {
+    fn count_encoded_bytes(&self) -> usize {
+        self.size_bytes
+    }
+}
+
 impl<T: ?Sized> Clone for Hashed<T> {
     fn clone(&self) -> Self {
-        Self { hash: self.hash, value: Arc::clone(&self.value) }
+        Self { hash: self.hash, size_bytes: self.size_bytes, value: Arc::clone(&self.value) }
     }
 }
 

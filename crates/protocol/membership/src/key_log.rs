@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::*;
 use serde::{Deserialize, Serialize};
+
+use crate::encoded_size::EncodedSize;
 
 type KeyMap = BTreeMap<GroupId, GroupKey>;
 
@@ -52,6 +54,9 @@ pub struct KeyLog {
     /// The running hash over `pending_changes`.
     #[serde(skip, default = "get_empty_hash")]
     pending_hash: Hash,
+    /// The sum of the encoded sizes of `updates`, which is derived with `updates_hash`.
+    #[serde(skip)]
+    update_bytes: usize,
 }
 
 impl KeyLog {
@@ -67,6 +72,7 @@ impl KeyLog {
             group_keys_hash: hash_group_keys(genesis_keys),
             updates_hash: Hash::ZERO,
             pending_hash: Hash::ZERO,
+            update_bytes: 0,
         }
     }
 
@@ -235,6 +241,7 @@ impl KeyLog {
             };
             self.updates_hash = extend_hash(self.updates_hash, &update);
             self.pending_hash = Hash::ZERO;
+            self.update_bytes += get_encoded_size(&update);
             Arc::make_mut(&mut self.updates).push_back(Arc::new(update));
         }
     }
@@ -245,6 +252,7 @@ impl KeyLog {
         {
             self.pruned_height = update.get_height();
             self.pruned_hash = extend_hash(self.pruned_hash, update);
+            self.update_bytes -= get_encoded_size(update);
             Arc::make_mut(&mut self.updates).pop_front();
         }
     }
@@ -252,6 +260,7 @@ impl KeyLog {
     pub(crate) fn rebuild_running_hashes(&mut self) {
         self.updates_hash = self.updates.iter().fold(self.pruned_hash, extend_hash);
         self.pending_hash = self.pending_changes.iter().fold(Hash::ZERO, extend_hash);
+        self.update_bytes = self.updates.iter().map(get_encoded_size).sum();
     }
 
     pub(crate) fn compute_hash(&self) -> Hash {
@@ -259,6 +268,26 @@ impl KeyLog {
         let fields =
             (self.version1_height, pruned_height, pruned_hash, change_height, group_keys_hash);
         hash_value("dervanta/key-log", &(fields, self.updates_hash, self.pending_hash))
+    }
+}
+
+impl EncodedSize for KeyLog {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self {
+            version1_height,
+            pruned_height,
+            pruned_hash,
+            updates,
+            pending_changes,
+            change_height,
+            group_keys_hash,
+            updates_hash: _,
+            pending_hash: _,
+            update_bytes,
+        } = self;
+        let pruning = (version1_height, pruned_height, pruned_hash);
+        let changes = (pending_changes, change_height, group_keys_hash);
+        get_encoded_size(&(pruning, updates.len(), changes)) + update_bytes
     }
 }
 

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::dkg::Dealing;
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::{Bitmap, GroupId, Height};
 use serde::{Deserialize, Serialize};
 
 use crate::Phase;
 use crate::dkg_tally::DkgTally;
+use crate::encoded_size::EncodedSize;
 use crate::group_plan::GroupPlan;
 use crate::hashed::Hashed;
 
@@ -94,5 +95,13 @@ impl KeySetup {
         let Self { plan, tally, phase, start_height, deal_deadline, report_deadline } = self;
         let schedule = (phase, start_height, deal_deadline, report_deadline);
         hash_value("dervanta/key-setup", &(plan.get_hash(), tally.compute_hash(), schedule))
+    }
+}
+
+impl EncodedSize for KeySetup {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self { plan, tally, phase, start_height, deal_deadline, report_deadline } = self;
+        let schedule = (phase, start_height, deal_deadline, report_deadline);
+        plan.count_encoded_bytes() + tally.count_encoded_bytes() + get_encoded_size(&schedule)
     }
 }

@@ -10,6 +10,7 @@ mod candidates;
 pub mod ceremony;
 mod declarations;
 mod dkg_tally;
+mod encoded_size;
 mod error;
 mod event;
 mod execution;

@@ -17,6 +17,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::declarations::{DeclarationRecord, is_mostly_undeclared};
+use crate::encoded_size::EncodedSize;
 use crate::state::State;
 use crate::{
     BlockExecution, CurveArithmetic, DealingArithmetic, Event, Group, GroupEntry, GroupTerm,
@@ -26,12 +27,13 @@ use crate::{
 
 /// Validators, validator sets, groups and DKGs after some block.
 ///
-/// Clones share every large part. Deserialization checks the invariants that the reads rely on.
+/// Clones share the state, and a block copies only its small parts and those that it changes.
+/// Deserialization checks the invariants that the reads rely on.
 /// Only a comparison of [`Self::compute_hash`] with a trusted value shows that a state is
 /// authentic, and only an authentic state may execute blocks.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Membership {
-    state: State,
+    state: Arc<State>,
 }
 
 impl Versioned for Membership {
@@ -56,7 +58,7 @@ impl MembershipSummary {
 impl Membership {
     pub(crate) fn load_state(mut state: State) -> Result<Self, StateError> {
         state.finish_loading()?;
-        Ok(Self { state })
+        Ok(Self { state: Arc::new(state) })
     }
 
     /// Returns the protocol constants.
@@ -115,6 +117,12 @@ impl Membership {
         self.state.registry.get_records_hash()
     }
 
+    /// Returns a value that changes with the stage, the region, the exit height or the number of
+    /// groups of any validator. It is for caches, and no part of a commitment.
+    pub fn compute_lifecycles_hash(&self) -> Hash {
+        self.state.registry.compute_lifecycles_hash()
+    }
+
     /// Returns the validator that registered `identity_key`.
     pub fn find_validator(&self, identity_key: &Ed25519PublicKey) -> Option<ValidatorId> {
         self.state.registry.key_index.find_validator(identity_key)
@@ -122,7 +130,7 @@ impl Membership {
 
     /// Returns the state of `validator`, if it is registered.
     pub fn get_validator_status(&self, validator: ValidatorId) -> Option<ValidatorStatus> {
-        let State { registry, bond_lock, height, .. } = &self.state;
+        let State { registry, bond_lock, height, .. } = &*self.state;
         let lifecycle = registry.find_lifecycle(validator)?;
         Some(ValidatorStatus {
             stage: lifecycle.stage,
@@ -202,7 +210,7 @@ impl Membership {
         &self,
         validator: ValidatorId,
     ) -> Option<ValidatorParticipation> {
-        let State { registry, height, extension, .. } = &self.state;
+        let State { registry, height, extension, .. } = &*self.state;
         let (row_index, participation) =
             (registry.find_row_index(validator)?, &extension.participation);
         let record = participation.income_records.get_or_default(row_index);
@@ -244,6 +252,13 @@ impl Membership {
         })
     }
 
+    /// Returns a value that changes with the result of [`Self::iter_routing_regions`].
+    pub fn compute_routing_hash(&self) -> Hash {
+        let State { validator_sets, set_regions, .. } = &*self.state;
+        let set_hashes = [validator_sets[1].get_hash(), set_regions[1].get_hash()];
+        hash_value("dervanta/routing", &(set_hashes, self.compute_lifecycles_hash()))
+    }
+
     /// Returns the newest declarations of `validator`, if it is registered.
     pub fn get_declaration(&self, validator: ValidatorId) -> Option<Declaration> {
         let region = self.state.registry.find_lifecycle(validator)?.region;
@@ -273,7 +288,7 @@ impl Membership {
     /// Returns whether `validator` can incur the ejection penalty, and is unseen for half of the
     /// ejection timeout.
     pub fn needs_heartbeat(&self, validator: ValidatorId) -> bool {
-        let State { registry, parameters, height, .. } = &self.state;
+        let State { registry, parameters, height, .. } = &*self.state;
         let Some(lifecycle) = registry.find_lifecycle(validator) else { return false };
         let unseen_time = height.0.saturating_sub(registry.get_last_seen_height(validator).0);
         lifecycle.has_joined(*height)
@@ -323,7 +338,7 @@ impl Membership {
     /// before [`Self::begin_block`]. It affects only the log and the commitment.
     pub fn log_certified_state(&mut self, state: CertifiedState) {
         if self.is_tip_group_logged() {
-            self.state.groups.key_log.append_update(state);
+            Arc::make_mut(&mut self.state).groups.key_log.append_update(state);
         }
     }
 
@@ -367,16 +382,20 @@ impl Membership {
 
     /// Returns the preimage of [`Self::compute_hash`].
     pub fn compute_summary(&self) -> MembershipSummary {
-        MembershipSummary {
-            size_bytes: get_encoded_size(self) as u64,
-            content_hash: self.state.compute_hash(),
-        }
+        let size_bytes = self.state.count_encoded_bytes();
+        debug_assert_eq!(size_bytes, get_encoded_size(self), "a cached size is wrong");
+        MembershipSummary { size_bytes: size_bytes as u64, content_hash: self.state.compute_hash() }
     }
 
     /// Returns `false` if the next block would certainly ignore `transaction`, whatever the rest
     /// of the block holds. It performs no curve operation, and disregards the block's budgets.
     pub fn is_useful(&self, transaction: &ValidatorTransaction) -> bool {
-        self.state.is_useful(&transaction.body)
+        self.is_body_useful(&transaction.body)
+    }
+
+    /// Performs [`Self::is_useful`] before `body` is signed.
+    pub fn is_body_useful(&self, body: &ValidatorTransactionBody) -> bool {
+        self.state.is_useful(body)
     }
 
     /// Checks whether a producer should include `entry`, whose signature the caller verifies.
@@ -406,7 +425,8 @@ impl Membership {
     /// Activates `version` at the next height, in place of any signals and their schedule.
     pub fn schedule_version(&mut self, version: u32) {
         let activation_height = Some(self.state.height.get_next());
-        self.state.upgrade = Upgrade { activation_height, ..Upgrade::from_version(version - 1) };
+        Arc::make_mut(&mut self.state).upgrade =
+            Upgrade { activation_height, ..Upgrade::from_version(version - 1) };
     }
 
     /// Returns the first height of the last protocol version that replaced the parameters; 0 if the
@@ -420,7 +440,7 @@ impl Membership {
     /// That block samples nothing, and bonds stay locked for at least as long as before.
     /// `epoch_length` must not change, since it defines the epoch of every height.
     pub fn start_version(&mut self, parameters: Parameters) {
-        let state = &mut self.state;
+        let state = Arc::make_mut(&mut self.state);
         state.version_height = state.height.get_next();
         state.bond_lock = state.bond_lock.cover_period(&parameters);
         state.parameters = parameters;
@@ -442,7 +462,7 @@ impl Membership {
         context: &MembershipContext<'_>,
         arithmetic: &'a dyn DealingArithmetic,
     ) -> BlockExecution<'a> {
-        BlockExecution::begin(&mut self.state, context, arithmetic)
+        BlockExecution::begin(Arc::make_mut(&mut self.state), context, arithmetic)
     }
 
     /// Executes the next block, which has no account transaction that concerns validators.

@@ -1,13 +1,14 @@
 //! Who has voted, which roles follow from that, and what it has earned.
 
 use dervanta_crypto::Hash;
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::{
     Amount, CountedSample, Height, IncomeTotals, OpenSample, ParticipationCertificate,
     RoleCandidates, ValidatorId, VoteKind, compute_quorum,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::encoded_size::EncodedSize;
 use crate::hashed::Hashed;
 use crate::table::Table;
 
@@ -78,9 +79,11 @@ pub(crate) struct Participation {
 }
 
 impl Participation {
-    pub fn record_vote(&mut self, row_index: usize, height: Height) {
-        if self.last_vote_heights.get_or_default(row_index) < height {
-            *self.last_vote_heights.edit_or_default(row_index) = height;
+    pub fn record_votes(&mut self, row_indices: &[usize], height: Height) {
+        // The default value needs no row.
+        if let Some(&last_index) = row_indices.iter().max().filter(|_| height > Height(0)) {
+            self.last_vote_heights.extend_to(last_index);
+            self.last_vote_heights.edit_records(row_indices, |last| *last = height.max(*last));
         }
     }
 
@@ -121,5 +124,34 @@ impl Participation {
         );
         let samples = (quorum_sample_heights, last_counted_sample, counted_sample_count);
         hash_value("dervanta/participation", &(part_hashes, samples, income, role_candidates))
+    }
+}
+
+impl EncodedSize for Sample {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self { progress, validator_set, contributions } = self;
+        validator_set.count_encoded_bytes() + get_encoded_size(&(progress, contributions))
+    }
+}
+
+impl EncodedSize for Participation {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self {
+            last_vote_heights,
+            income_records,
+            recent_sets,
+            sample,
+            quorum_sample_heights,
+            last_counted_sample,
+            counted_sample_count,
+            income,
+            role_candidates,
+        } = self;
+        let samples = (quorum_sample_heights, last_counted_sample, counted_sample_count);
+        last_vote_heights.count_encoded_bytes()
+            + income_records.count_encoded_bytes()
+            + recent_sets.count_encoded_bytes()
+            + sample.count_encoded_bytes()
+            + get_encoded_size(&(samples, income, role_candidates))
     }
 }

@@ -4,10 +4,11 @@ use std::sync::{Arc, OnceLock};
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::bls::VerifyingKey;
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::{Amount, Height, ValidatorId};
 use serde::{Deserialize, Serialize};
 
+use crate::encoded_size::EncodedSize;
 use crate::status::{BlockTime, Lifecycle};
 use crate::table::Table;
 use crate::validator::KeyIndex;
@@ -127,8 +128,16 @@ impl Registry {
         row_indices
     }
 
+    /// A row's index is its ID less the removals below it, so the search covers only as many rows as
+    /// were removed. Each block looks up every signer.
     pub fn find_row_index(&self, id: ValidatorId) -> Option<usize> {
-        self.ids.binary_search(&id).ok()
+        let removed_count = self.next_id.to_index().saturating_sub(self.ids.len());
+        if removed_count == 0 {
+            return Some(id.to_index()).filter(|&index| index < self.ids.len());
+        }
+        let first_index = id.to_index().saturating_sub(removed_count);
+        let ids = self.ids.get(first_index..self.ids.len().min(id.to_index().saturating_add(1)))?;
+        Some(first_index + ids.binary_search(&id).ok()?)
     }
 
     pub fn get_row_index(&self, id: ValidatorId) -> usize {
@@ -192,12 +201,11 @@ impl Registry {
     }
 
     pub fn record_activity(&mut self, id: ValidatorId, height: Height) {
-        self.record_row_activity(self.get_row_index(id), height);
+        self.record_row_activity(&[self.get_row_index(id)], height);
     }
 
-    pub fn record_row_activity(&mut self, row_index: usize, height: Height) {
-        let last_seen_height = self.last_seen_heights.edit_record(row_index);
-        *last_seen_height = height.max(*last_seen_height);
+    pub fn record_row_activity(&mut self, row_indices: &[usize], height: Height) {
+        self.last_seen_heights.edit_records(row_indices, |seen| *seen = height.max(*seen));
     }
 
     /// Locks the bonds of the `members` of a new group.
@@ -228,6 +236,11 @@ impl Registry {
         self.validators.get_root().hash
     }
 
+    /// Returns the commitment to the IDs and their lifecycles.
+    pub fn compute_lifecycles_hash(&self) -> Hash {
+        hash_value("dervanta/lifecycles", &[self.ids.get_root(), self.lifecycles.get_root()])
+    }
+
     pub fn compute_hash(&self) -> Hash {
         let Self {
             ids,
@@ -245,5 +258,24 @@ impl Registry {
             last_seen_heights.get_root(),
         ];
         hash_value("dervanta/registry", &(roots, next_id))
+    }
+}
+
+impl EncodedSize for Registry {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self {
+            ids,
+            validators,
+            lifecycles,
+            last_seen_heights,
+            next_id,
+            key_index: _,
+            vote_keys: _,
+        } = self;
+        ids.count_encoded_bytes()
+            + validators.count_encoded_bytes()
+            + lifecycles.count_encoded_bytes()
+            + last_seen_heights.count_encoded_bytes()
+            + get_encoded_size(next_id)
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::Hash;
 use dervanta_crypto::bls::VoteScheme;
-use dervanta_types::encoding::hash_value;
+use dervanta_types::encoding::{get_encoded_size, hash_value};
 use dervanta_types::{
     GroupId, Height, LaneSchedule, LaneSilences, Parameters, ProtocolVersion, Region,
     RoleCandidates, ValidatorId,
@@ -13,6 +13,7 @@ use dervanta_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::declarations::DeclarationRecord;
+use crate::encoded_size::EncodedSize;
 use crate::error::StateError;
 use crate::groups::Groups;
 use crate::hashed::Hashed;
@@ -296,5 +297,45 @@ impl State {
             Some(group_id) => Err(StateError::InconsistentGroup { group_id }),
             None => Ok(()),
         }
+    }
+}
+
+impl EncodedSize for StateExtension {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self { epoch_randomness, participation, declarations, lane_silences } = self;
+        participation.count_encoded_bytes()
+            + declarations.count_encoded_bytes()
+            + get_encoded_size(&(epoch_randomness, lane_silences))
+    }
+}
+
+/// It includes the extension, as the encoding of a [`Membership`](crate::Membership) does.
+impl EncodedSize for State {
+    fn count_encoded_bytes(&self) -> usize {
+        let Self {
+            parameters,
+            height,
+            version_height,
+            version_2_height,
+            bond_lock,
+            registry,
+            validator_sets,
+            set_regions,
+            churn,
+            groups,
+            key_setups,
+            schedule,
+            lanes,
+            upgrade,
+            extension,
+        } = self;
+        let heights = (height, version_height, version_2_height);
+        get_encoded_size(&(parameters, heights, bond_lock, churn, schedule, lanes, upgrade))
+            + registry.count_encoded_bytes()
+            + validator_sets.iter().map(Hashed::count_encoded_bytes).sum::<usize>()
+            + set_regions.iter().map(Hashed::count_encoded_bytes).sum::<usize>()
+            + groups.count_encoded_bytes()
+            + key_setups.count_encoded_bytes()
+            + if self.has_extension() { extension.count_encoded_bytes() } else { 0 }
     }
 }

@@ -3,9 +3,12 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
-use dervanta_types::{Bitmap, hash_leaf_value};
+use dervanta_crypto::merkle::{MerkleRoot, MerkleTree, hash_leaves};
+use dervanta_types::Bitmap;
+use dervanta_types::encoding::{append_encoding, get_encoded_size};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::encoded_size::EncodedSize;
 
 const RECORDS_PER_LEAF: usize = 64;
 
@@ -14,13 +17,18 @@ const RECORDS_PER_LEAF: usize = 64;
 pub(crate) struct Table<T> {
     records: Arc<Vec<T>>,
     tree: Arc<MerkleTree>,
+    /// The encoded size of the records of each leaf of `tree`.
+    leaf_sizes: Arc<Vec<usize>>,
     dirty_leaves: Bitmap,
 }
 
 impl<T: Clone + Serialize> Table<T> {
     pub fn new(records: Vec<T>) -> Self {
-        let tree = MerkleTree::from_leaves(records.chunks(RECORDS_PER_LEAF).map(hash_leaf_value));
-        Self { records: Arc::new(records), tree: Arc::new(tree), dirty_leaves: Bitmap::default() }
+        let dirty_leaves = (0..records.len().div_ceil(RECORDS_PER_LEAF)).collect();
+        let (tree, leaf_sizes) = Default::default();
+        let mut table = Self { records: Arc::new(records), tree, leaf_sizes, dirty_leaves };
+        table.commit_changes();
+        table
     }
 
     /// Returns the commitment as of the last [`Self::commit_changes`].
@@ -36,6 +44,22 @@ impl<T: Clone + Serialize> Table<T> {
     pub fn edit_record(&mut self, index: usize) -> &mut T {
         self.dirty_leaves.insert(index / RECORDS_PER_LEAF);
         &mut Arc::make_mut(&mut self.records)[index]
+    }
+
+    /// Applies `edit` to the records at `indices`, for less than as many [`Self::edit_record`] cost.
+    pub fn edit_records(&mut self, indices: &[usize], edit: impl Fn(&mut T)) {
+        if indices.is_empty() {
+            return;
+        }
+        let records = Arc::make_mut(&mut self.records);
+        let mut is_dirty = vec![false; records.len().div_ceil(RECORDS_PER_LEAF)];
+        for &index in indices {
+            edit(&mut records[index]);
+            is_dirty[index / RECORDS_PER_LEAF] = true;
+        }
+        for leaf_index in (0..is_dirty.len()).filter(|&leaf_index| is_dirty[leaf_index]) {
+            self.dirty_leaves.insert(leaf_index);
+        }
     }
 
     /// Removes the records at `indices`, which ascend, and hashes all others again.
@@ -54,11 +78,29 @@ impl<T: Clone + Serialize> Table<T> {
         if dirty_leaves.count_positions() == 0 {
             return;
         }
-        let updates = dirty_leaves.iter_positions().map(|index| {
+        let leaf_sizes = Arc::make_mut(&mut self.leaf_sizes);
+        leaf_sizes.resize(self.records.len().div_ceil(RECORDS_PER_LEAF), 0);
+        let hashes = hash_leaves(dirty_leaves.iter_positions(), |index, bytes| {
             let leaf = self.records.chunks(RECORDS_PER_LEAF).nth(index);
-            (index, hash_leaf_value(leaf.expect("a dirty leaf holds a record")))
+            let leaf = leaf.expect("a dirty leaf holds a record");
+            let start = bytes.len() + get_encoded_size(&leaf.len());
+            append_encoding(leaf, bytes);
+            leaf_sizes[index] = bytes.len() - start;
         });
-        Arc::make_mut(&mut self.tree).update_leaves(updates);
+        if hashes.len() == leaf_sizes.len() {
+            self.tree = Arc::new(MerkleTree::from_leaves(hashes));
+        } else {
+            Arc::make_mut(&mut self.tree).update_leaves(dirty_leaves.iter_positions().zip(hashes));
+        }
+    }
+}
+
+impl<T: Serialize> EncodedSize for Table<T> {
+    fn count_encoded_bytes(&self) -> usize {
+        if self.dirty_leaves.count_positions() > 0 {
+            return get_encoded_size(self);
+        }
+        get_encoded_size(&self.records.len()) + self.leaf_sizes.iter().sum::<usize>()
     }
 }
 
@@ -69,10 +111,15 @@ impl<T: Copy + Default + Serialize> Table<T> {
     }
 
     pub fn edit_or_default(&mut self, index: usize) -> &mut T {
+        self.extend_to(index);
+        self.edit_record(index)
+    }
+
+    /// Appends default records until one has `index`.
+    pub fn extend_to(&mut self, index: usize) {
         while self.len() <= index {
             self.push_record(T::default());
         }
-        self.edit_record(index)
     }
 }
 
@@ -99,5 +146,33 @@ impl<T: Serialize> Serialize for Table<T> {
 impl<'de, T: Clone + Serialize + Deserialize<'de>> Deserialize<'de> for Table<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Vec::deserialize(deserializer).map(Self::new)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_types::hash_leaf_value;
+
+    use super::*;
+
+    #[test]
+    fn caches_the_root_and_the_size_of_its_records() {
+        let mut table = Table::<u64>::default();
+        let edits: [fn(&mut Table<u64>); 6] = [
+            |_| (),
+            |table| table.extend_to(200),
+            |table| table.edit_records(&[130, 3, 3], |record| *record += 1 << 40),
+            |table| table.edit_records(&[0, 64, 128, 192], |record| *record = 300),
+            |table| *table.edit_or_default(256) = u64::MAX,
+            |table| table.remove_records(&[3, 256]),
+        ];
+        for edit in edits {
+            edit(&mut table);
+            assert_eq!(table.count_encoded_bytes(), get_encoded_size(&table));
+            table.commit_changes();
+            assert_eq!(table.count_encoded_bytes(), get_encoded_size(&table));
+            let leaves = table.chunks(RECORDS_PER_LEAF).map(hash_leaf_value);
+            assert_eq!(table.get_root(), MerkleTree::from_leaves(leaves).get_root());
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! What validators and groups sign with BLS, and the exact bytes that they sign.
 
+use std::num::NonZeroU64;
+
 use dervanta_crypto::{BlsSignature, Hash, hash_bytes};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -65,7 +67,9 @@ impl Bitmap {
     /// Adds `position`, and returns whether it was absent.
     pub fn insert(&mut self, position: usize) -> bool {
         let was_absent = !self.contains(position);
-        self.0.resize(self.0.len().max(position / 8 + 1), 0);
+        if self.0.len() <= position / 8 {
+            self.0.resize(position / 8 + 1, 0);
+        }
         self.0[position / 8] |= 1 << (position % 8);
         was_absent
     }
@@ -87,7 +91,14 @@ impl Bitmap {
 
     /// Returns the positions in ascending order.
     pub fn iter_positions(&self) -> impl Iterator<Item = usize> {
-        (0..8 * self.0.len()).filter(|&position| self.contains(position))
+        self.0.chunks(8).enumerate().flat_map(|(index, bytes)| {
+            let mut bits = bytes.iter().rfold(0, |bits, &byte| bits << 8 | u64::from(byte));
+            std::iter::from_fn(move || {
+                let bit_index = NonZeroU64::new(bits)?.trailing_zeros() as usize;
+                bits &= bits - 1;
+                Some(64 * index + bit_index)
+            })
+        })
     }
 }
 

@@ -123,12 +123,11 @@ impl<'a> BlockExecution<'a> {
             state.groups.logged_height = state.height;
         }
         let positions = context.parent_signers.into_iter().flat_map(Bitmap::iter_positions);
-        for &id in positions.map_while(|position| parent_set.get(position)) {
-            let row_index = state.registry.get_row_index(id);
-            state.registry.record_row_activity(row_index, state.height);
-            if rewards_participation {
-                state.extension.participation.record_vote(row_index, state.height);
-            }
+        let signers = positions.map_while(|position| parent_set.get(position));
+        let row_indices = Vec::from_iter(signers.map(|&id| state.registry.get_row_index(id)));
+        state.registry.record_row_activity(&row_indices, state.height);
+        if rewards_participation {
+            state.extension.participation.record_votes(&row_indices, state.height);
         }
         execution
     }

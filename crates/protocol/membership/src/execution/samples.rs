@@ -52,13 +52,13 @@ impl BlockExecution<'_> {
         });
         if is_valid {
             let (had_quorum, height) = (sample.has_quorum(), sample.progress.height);
-            let mut added_count = 0;
+            let (mut added_count, mut row_indices) = (0, Vec::new());
             for position in certificate.list_signers().iter_positions() {
                 added_count += u64::from(sample.progress.signers.insert(position));
-                let row_index = registry.get_row_index(sample.validator_set[position]);
-                participation.record_vote(row_index, height);
-                registry.record_row_activity(row_index, height);
+                row_indices.push(registry.get_row_index(sample.validator_set[position]));
             }
+            participation.record_votes(&row_indices, height);
+            registry.record_row_activity(&row_indices, height);
             sample.contributions.push((sender, added_count));
             if sample.has_quorum() && !had_quorum {
                 participation.quorum_sample_heights =
