@@ -59,22 +59,33 @@ impl LaneKeys for IdentityKeys {
 pub struct TipBuilder {
     identity: Arc<Identity>,
     topology: Arc<Topology>,
+    /// The [`Membership::compute_routing_hash`] of the state that `topology` was last compared with.
+    routing_hash: Option<Hash>,
 }
 
 impl TipBuilder {
     /// Returns a builder for the node of `identity`.
     pub fn new(identity: Arc<Identity>) -> Self {
-        Self { identity, topology: Arc::new(Topology::new(Vec::new())) }
+        Self { identity, topology: Arc::new(Topology::new(Vec::new())), routing_hash: None }
+    }
+
+    fn update_topology(&mut self, membership: &Membership) {
+        let (routing_hash, candidates) =
+            (membership.compute_routing_hash(), membership.get_role_candidates());
+        if self.routing_hash.replace(routing_hash) != Some(routing_hash)
+            && !membership.iter_routing_regions().eq(self.topology.get_members().iter().copied())
+        {
+            let members = membership.iter_routing_regions().collect();
+            self.topology = Arc::new(Topology::with_candidates(members, candidates));
+        } else if candidates != *self.topology.get_candidates() {
+            self.topology = Arc::new(self.topology.replace_candidates(candidates));
+        }
     }
 
     /// Returns the tip of `state`.
     pub fn build_tip(&mut self, state: &State) -> ChainTip {
         let State { tip, membership, .. } = state;
-        let members: Vec<_> = membership.iter_routing_regions().collect();
-        let candidates = membership.get_role_candidates();
-        if members != self.topology.get_members() || candidates != *self.topology.get_candidates() {
-            self.topology = Arc::new(Topology::with_candidates(members, candidates));
-        }
+        self.update_topology(membership);
         let schedule = membership.get_lane_schedule().clone();
         let first_weighted_height = match ProtocolVersion::from_number(tip.version).has_weights() {
             true => membership.get_version_height(),

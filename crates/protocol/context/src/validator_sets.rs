@@ -35,7 +35,8 @@ impl ValidatorSetCache {
     ) -> Arc<ValidatorSet> {
         let ids = membership.get_validator_set(height);
         let mut sets = self.sets.iter().filter(|(.., cached_scheme)| *cached_scheme == scheme);
-        if let Some((set, ..)) = sets.find(|(set, ..)| set.get_ids() == &ids[..]) {
+        let is_equal = |held: &[ValidatorId]| std::ptr::eq(held, &**ids) || held == &**ids;
+        if let Some((set, ..)) = sets.find(|(set, ..)| is_equal(set.get_ids())) {
             return set.clone();
         }
         let get_record = |id: &ValidatorId| membership.get_validator(*id).expect("id is in a set");

@@ -4,6 +4,7 @@
 //! validator's keys are final, so nobody chooses its neighbours, and a join or exit moves few links.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
 
 use dervanta_overlay::Grid;
 use dervanta_types::{LANE_COUNT, Region, RoleCandidates, ValidatorId};
@@ -25,11 +26,45 @@ fn hash_position(position: usize, salt: u64) -> u64 {
     value ^ (value >> 31)
 }
 
+/// What follows from the members alone, and thus lasts for an epoch.
+#[derive(Debug)]
+struct Layout {
+    members: Vec<(ValidatorId, Region)>,
+    positions: HashMap<ValidatorId, usize>,
+    /// For each lane, the members of each region in the order in which they become gateways.
+    gateway_rankings: [BTreeMap<Region, Vec<ValidatorId>>; LANE_COUNT],
+}
+
+impl Layout {
+    fn new(members: Vec<(ValidatorId, Region)>) -> Self {
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        for (position, &(_, region)) in members.iter().enumerate() {
+            regions.entry(region).or_default().push(position);
+        }
+        let gateway_rankings = std::array::from_fn(|lane| {
+            let salt = RING_COUNT + lane as u64;
+            BTreeMap::from_iter(regions.iter_mut().map(|(&region, positions)| {
+                positions.sort_by_cached_key(|&position| hash_position(position, salt));
+                (region, positions.iter().map(|&position| members[position].0).collect())
+            }))
+        });
+        let positions = members.iter().map(|&(id, _)| id).zip(0..).collect();
+        Self { members, positions, gateway_rankings }
+    }
+}
+
+/// Returns the first of `ranking`: the capable ones, then the live ones, and then any others.
+fn select_gateways(ranking: &[ValidatorId], candidates: &RoleCandidates) -> Vec<ValidatorId> {
+    let get_class =
+        |id| usize::from(!candidates.is_capable(id)) + usize::from(!candidates.is_live(id));
+    let iter_class = |class| ranking.iter().copied().filter(move |&id| get_class(id) == class);
+    (0..3).flat_map(iter_class).take(GATEWAY_COUNT).collect()
+}
+
 /// A validator set with its declared regions.
 #[derive(Debug)]
 pub struct Topology {
-    members: Vec<(ValidatorId, Region)>,
-    positions: HashMap<ValidatorId, usize>,
+    layout: Arc<Layout>,
     candidates: RoleCandidates,
     gateways: [BTreeMap<Region, Vec<ValidatorId>>; LANE_COUNT],
 }
@@ -45,31 +80,25 @@ impl Topology {
         members: Vec<(ValidatorId, Region)>,
         candidates: RoleCandidates,
     ) -> Self {
-        let mut regions = BTreeMap::<_, Vec<_>>::new();
-        for (position, &(id, region)) in members.iter().enumerate() {
-            let class = (!candidates.is_capable(id), !candidates.is_live(id));
-            regions.entry(region).or_default().push((class, position));
-        }
-        let gateways = std::array::from_fn(|lane| {
-            let get_key =
-                |&(class, position): &_| (class, hash_position(position, RING_COUNT + lane as u64));
-            BTreeMap::from_iter(regions.iter_mut().map(|(&region, entries)| {
-                let count = entries.len().min(GATEWAY_COUNT);
-                entries.select_nth_unstable_by_key(count - 1, get_key);
-                entries[..count].sort_unstable_by_key(get_key);
-                (
-                    region,
-                    entries[..count].iter().map(|&(_, position)| members[position].0).collect(),
-                )
-            }))
+        Self::from_layout(Arc::new(Layout::new(members)), candidates)
+    }
+
+    /// Returns the topology of the same members with `candidates`, without a pass over them.
+    pub fn replace_candidates(&self, candidates: RoleCandidates) -> Self {
+        Self::from_layout(self.layout.clone(), candidates)
+    }
+
+    fn from_layout(layout: Arc<Layout>, candidates: RoleCandidates) -> Self {
+        let gateways = layout.gateway_rankings.each_ref().map(|rankings| {
+            let select = |(&region, ids): (_, &Vec<_>)| (region, select_gateways(ids, &candidates));
+            rankings.iter().map(select).collect()
         });
-        let positions = members.iter().map(|&(id, _)| id).zip(0..).collect();
-        Self { members, positions, candidates, gateways }
+        Self { layout, candidates, gateways }
     }
 
     /// Returns the argument of [`Self::new`].
     pub fn get_members(&self) -> &[(ValidatorId, Region)] {
-        &self.members
+        &self.layout.members
     }
 
     /// Returns the candidates for gateways and for the inner nodes of trees.
@@ -79,7 +108,7 @@ impl Topology {
 
     /// Returns the region of `id`, or `None` if it is not in the set.
     pub fn get_region(&self, id: ValidatorId) -> Option<Region> {
-        Some(self.members[*self.positions.get(&id)?].1)
+        Some(self.layout.members[*self.layout.positions.get(&id)?].1)
     }
 
     /// Returns, for each region, the validators through which `lane` enters it, in order.
@@ -95,11 +124,11 @@ impl Topology {
     /// Returns the peers with which `id` exchanges batches. The relation is symmetric.
     pub fn list_mesh_peers(&self, id: ValidatorId) -> BTreeSet<ValidatorId> {
         let mut peers = BTreeSet::new();
-        let Some(&own_position) = self.positions.get(&id) else { return peers };
-        let own_region = self.members[own_position].1;
+        let Some(&own_position) = self.layout.positions.get(&id) else { return peers };
+        let own_region = self.layout.members[own_position].1;
         for ring in 0..RING_COUNT {
             let own_key = hash_position(own_position, ring);
-            let distances = (self.members.iter().enumerate())
+            let distances = (self.layout.members.iter().enumerate())
                 .filter(|&(position, &(_, region))| {
                     position != own_position
                         && (ring >= REGIONAL_RING_COUNT || region == own_region)
@@ -115,27 +144,30 @@ impl Topology {
 
     /// Returns whether `id` and `peer` are in the same row or column of the grid.
     pub(crate) fn shares_grid_line(&self, id: ValidatorId, peer: ValidatorId) -> bool {
-        let grid = Grid::new(self.members.len());
-        self.positions.get(&id).zip(self.positions.get(&peer)).is_some_and(|(&first, &second)| {
-            grid.get_row(first) == grid.get_row(second)
-                || grid.get_column(first) == grid.get_column(second)
-        })
+        let grid = Grid::new(self.layout.members.len());
+        self.layout.positions.get(&id).zip(self.layout.positions.get(&peer)).is_some_and(
+            |(&first, &second)| {
+                grid.get_row(first) == grid.get_row(second)
+                    || grid.get_column(first) == grid.get_column(second)
+            },
+        )
     }
 
     /// Returns the validators that share a grid line with both `source` and `target`: up to two.
     pub fn list_relays(&self, source: ValidatorId, target: ValidatorId) -> Vec<ValidatorId> {
-        let (Some(&from), Some(&to)) = (self.positions.get(&source), self.positions.get(&target))
+        let (Some(&from), Some(&to)) =
+            (self.layout.positions.get(&source), self.layout.positions.get(&target))
         else {
             return Vec::new();
         };
-        let grid = Grid::new(self.members.len());
+        let grid = Grid::new(self.layout.members.len());
         [(from, to), (to, from)]
             .into_iter()
             .filter_map(|(row, column)| {
                 grid.get_position(grid.get_row(row), grid.get_column(column))
             })
             .filter(|&position| position != from && position != to)
-            .map(|position| self.members[position].0)
+            .map(|position| self.layout.members[position].0)
             .collect()
     }
 }
@@ -154,7 +186,8 @@ mod tests {
         // Each region has 6 absent, 6 incapable and 6 capable validators.
         let [absent_ids, incapable_ids] = [0..48, 48..96].map(|ids| ids.map(ValidatorId).collect());
         let candidates = RoleCandidates::new(absent_ids, incapable_ids);
-        let topology = Topology::with_candidates(create_topology(144).members, candidates);
+        let topology =
+            Topology::with_candidates(create_topology(144).get_members().to_vec(), candidates);
         for gateways in topology.gateways.iter().flat_map(BTreeMap::values) {
             let classes = Vec::from_iter(gateways.iter().map(|id| id.0 / 48));
             assert_eq!(classes, [2, 2, 2, 2, 2, 2, 1, 1, 1, 1]);

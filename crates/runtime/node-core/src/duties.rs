@@ -153,6 +153,10 @@ impl ValidatorDuties {
         let validator = membership.find_validator(&self.identity.signing_key.get_public_key())?;
         let signed_height = membership.get_height().get_next();
         let body = ValidatorTransactionBody { validator, signed_height, operation };
+        // Most heights repeat declarations that the chain holds, which are not worth a signature.
+        if !membership.is_body_useful(&body) {
+            return None;
+        }
         let transaction = self.identity.sign_transaction(&self.chain_id, body);
         let entry = Entry::Validator(Box::new(transaction.clone()));
         membership.verify_entry(&self.chain_id, &entry).is_ok().then_some(transaction)

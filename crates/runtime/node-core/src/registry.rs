@@ -33,29 +33,37 @@ fn is_registered_peer(status: &ValidatorStatus, height: Height) -> bool {
     }
 }
 
-/// Returns the validators of the address book. Any other connects as a guest.
-fn iter_registered_peers(
-    membership: &Membership,
-) -> impl Iterator<Item = (ValidatorId, &Validator)> {
-    // The group of the newest block signs its state and the next beacon, even if it has retired.
-    let tip_members = membership.get_tip_group().map_or(&[][..], |group| &group.members);
-    membership.iter_validators().filter(move |&(id, _)| {
-        let status = membership.get_validator_status(id);
-        status.is_some_and(|status| is_registered_peer(&status, membership.get_height()))
-            || tip_members.contains(&id)
-    })
+/// Returns whether `id` is in the address book. Any other validator connects as a guest.
+fn is_in_address_book(membership: &Membership, id: ValidatorId) -> bool {
+    let status = membership.get_validator_status(id);
+    status.is_some_and(|status| is_registered_peer(&status, membership.get_height()))
+        // The group of the newest block signs its state and the next beacon, even if it has retired.
+        || membership.get_tip_group().is_some_and(|group| group.find_member_index(id).is_some())
+}
+
+/// Returns the validators without a bond. No other can be missing from the address book.
+fn list_unbonded_validators(membership: &Membership) -> Vec<ValidatorId> {
+    let is_unbonded = |status: ValidatorStatus| {
+        matches!(status.stage, ValidatorStage::Withdrawn | ValidatorStage::Slashed)
+    };
+    let ids = membership.iter_validators().map(|(id, _)| id);
+    ids.filter(|&id| membership.get_validator_status(id).is_some_and(is_unbonded)).collect()
 }
 
 /// Returns the transport's address book, in which a peer's ID is its validator ID.
 pub fn list_peers(membership: &Membership) -> BTreeMap<PeerId, Peer> {
-    let validators = iter_registered_peers(membership);
+    let validators =
+        membership.iter_validators().filter(|&(id, _)| is_in_address_book(membership, id));
     validators.map(|(id, validator)| (PeerId(id.0), describe_peer(validator))).collect()
 }
 
 #[derive(Default)]
 pub(crate) struct RegistryFollower {
-    /// The registry hash and the size of the address book. A departure alters only the size.
+    /// The registry hash and the number of its validators that the address book omits.
     book_version: Option<(Hash, usize)>,
+    /// The [`Membership::compute_lifecycles_hash`] from which `unbonded_ids` follow.
+    lifecycles_hash: Option<Hash>,
+    unbonded_ids: Vec<ValidatorId>,
     validators: Arc<[ValidatorId]>,
     overlay: Option<Overlay>,
 }
@@ -64,13 +72,17 @@ impl RegistryFollower {
     /// Applies the chain's current state. It precedes the replica's start of the next height.
     pub fn follow_state(&mut self, state: &ChainState, inputs: &dyn StateInputs, host: &dyn Host) {
         let membership = &state.membership;
-        let peer_count = iter_registered_peers(membership).count();
-        let book_version = Some((membership.get_registry_hash(), peer_count));
+        let lifecycles_hash = membership.compute_lifecycles_hash();
+        if self.lifecycles_hash.replace(lifecycles_hash) != Some(lifecycles_hash) {
+            self.unbonded_ids = list_unbonded_validators(membership);
+        }
+        let guests = self.unbonded_ids.iter().filter(|&&id| !is_in_address_book(membership, id));
+        let book_version = Some((membership.get_registry_hash(), guests.count()));
         if std::mem::replace(&mut self.book_version, book_version) != book_version {
             host.post_output(Output::SetAddressBook(list_peers(membership)));
         }
         let validators = membership.get_validator_set(membership.get_height().get_next());
-        if self.validators != *validators {
+        if !Arc::ptr_eq(&self.validators, validators) && self.validators != *validators {
             host.post_output(Output::SetValidators(validators.clone()));
             self.validators = validators.clone();
         }
