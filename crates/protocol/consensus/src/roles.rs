@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_overlay::SECTOR_COUNT;
@@ -43,22 +43,30 @@ pub(crate) struct Population<'a> {
 /// A validator, and its position if it is in the set.
 type Entrant = (ValidatorId, Option<usize>);
 
+/// Returns `items` in the order of their validators' priorities under `seed`. It sorts only as many
+/// as the caller takes.
+fn iter_by_priority<T: Ord>(
+    seed: Hash,
+    items: impl IntoIterator<Item = T>,
+    get_id: impl Fn(&T) -> ValidatorId,
+) -> impl Iterator<Item = T> {
+    let add_priority = |item| Reverse((compute_priority(&seed, get_id(&item)), item));
+    let mut queue: BinaryHeap<_> = items.into_iter().map(add_priority).collect();
+    std::iter::from_fn(move || queue.pop().map(|Reverse((_, item))| item))
+}
+
 impl Population<'_> {
-    /// Returns the `sector_quota` capable `entrants` of each sector that have the best priority under
-    /// `seed`. The best remaining ones fill any gap, the capable ones first.
+    /// Returns the first `sector_quota` capable validators of each sector in `ranking`. The first
+    /// remaining ones fill any gap, the capable ones first.
     fn select_by_sector(
         self,
-        seed: Hash,
-        entrants: impl IntoIterator<Item = Entrant>,
+        mut ranking: impl Iterator<Item = Entrant>,
         sector_quota: usize,
     ) -> Vec<Entrant> {
         let (grid, total_count) = (Grid::new(self.ids.len()), SECTOR_COUNT * sector_quota);
-        let add_priority =
-            |entrant: Entrant| Reverse((compute_priority(&seed, entrant.0), entrant));
-        let mut queue: BinaryHeap<_> = entrants.into_iter().map(add_priority).collect();
         let (mut selected, mut remaining, mut counts) = (Vec::new(), Vec::new(), [0; SECTOR_COUNT]);
         while selected.len() < total_count
-            && let Some(Reverse((_, entrant @ (id, position)))) = queue.pop()
+            && let Some(entrant @ (id, position)) = ranking.next()
         {
             match position.map(|position| &mut counts[grid.get_sector(position)]) {
                 Some(count) if *count < sector_quota && self.candidates.is_capable(id) => {
@@ -68,8 +76,17 @@ impl Population<'_> {
                 _ => remaining.push(entrant),
             }
         }
-        remaining.sort_by_cached_key(|&(id, _)| !self.candidates.is_capable(id));
+        if selected.len() < total_count {
+            remaining.sort_by_cached_key(|&(id, _)| !self.candidates.is_capable(id));
+        }
         selected.into_iter().chain(remaining).take(total_count).collect()
+    }
+
+    /// Returns the validators from which each height selects its primary vote collectors.
+    /// `ranked_positions` are from [`EpochSeed::rank_positions`].
+    fn select_collector_pool(self, ranked_positions: impl Iterator<Item = usize>) -> Vec<Entrant> {
+        let ranking = ranked_positions.map(|position| (self.ids[position], Some(position)));
+        self.select_by_sector(ranking, SECTOR_POOL_SIZE)
     }
 }
 
@@ -95,14 +112,10 @@ impl EpochSeed {
         })
     }
 
-    /// Returns the validators from which each height selects its primary vote collectors.
-    fn select_collector_pool(self, population: Population<'_>) -> Vec<Entrant> {
-        let entrants = population.ids.iter().copied().zip((0..).map(Some));
-        population.select_by_sector(
-            hash_value("dervanta/collector-pool", &self.0),
-            entrants,
-            SECTOR_POOL_SIZE,
-        )
+    /// Returns the positions of `ids` in the order in which they enter the pool of vote collectors.
+    fn rank_positions(self, ids: &[ValidatorId]) -> impl Iterator<Item = usize> {
+        let seed = hash_value("dervanta/collector-pool", &self.0);
+        iter_by_priority(seed, 0..ids.len(), |&position| ids[position])
     }
 
     pub(crate) fn select_aggregators(self, row_ids: &[ValidatorId]) -> Vec<ValidatorId> {
@@ -140,7 +153,69 @@ impl EpochSeed {
         if !self.select_aggregators(&list_row_ids(population.ids, position)).contains(&local_id) {
             return Vec::new();
         }
-        list_ids(self.select_collector_pool(population))
+        list_ids(population.select_collector_pool(self.rank_positions(population.ids)))
+    }
+}
+
+/// What an [`EpochSeed`] selects from one validator set. The heights of the epoch share it, so that
+/// none of them ranks the whole set.
+pub(crate) struct EpochRoles {
+    seed: EpochSeed,
+    validators: Arc<ValidatorSet>,
+    /// The result of [`EpochSeed::rank_positions`].
+    ranked_positions: OnceLock<Vec<u32>>,
+    /// The primary aggregators of each row.
+    row_aggregators: Vec<OnceLock<Vec<ValidatorId>>>,
+}
+
+impl EpochRoles {
+    /// Returns the roles of the epoch of `context`, which may be the `previous` ones.
+    pub fn load_roles(
+        chain_id: &ChainId,
+        context: &HeightContext,
+        previous: Option<&Arc<Self>>,
+    ) -> Arc<Self> {
+        let (seed, validators) = (EpochSeed::new(chain_id, context), context.validators.clone());
+        let is_current =
+            |roles: &&Arc<Self>| roles.seed == seed && Arc::ptr_eq(&roles.validators, &validators);
+        previous.filter(is_current).cloned().unwrap_or_else(|| {
+            // The first column has one cell in each row.
+            let rows = Grid::new(validators.get_ids().len()).iter_column(0);
+            let row_aggregators = rows.map(|_| OnceLock::new()).collect();
+            Arc::new(Self { seed, validators, ranked_positions: OnceLock::new(), row_aggregators })
+        })
+    }
+
+    fn load_aggregators(&self, row: usize) -> &[ValidatorId] {
+        // The first cell of a row has the position `row`.
+        self.row_aggregators[row].get_or_init(|| {
+            self.seed.select_aggregators(&list_row_ids(self.validators.get_ids(), Some(row)))
+        })
+    }
+
+    /// Returns the primary aggregators of all rows.
+    pub fn list_aggregators(&self) -> Vec<ValidatorId> {
+        Vec::from_iter((0..self.row_aggregators.len()).map(|row| self.load_aggregators(row)))
+            .concat()
+    }
+
+    fn select_collector_pool(&self, candidates: &RoleCandidates) -> Vec<Entrant> {
+        let ids = self.validators.get_ids();
+        let positions = (self.ranked_positions).get_or_init(|| {
+            self.seed.rank_positions(ids).map(|position| position as u32).collect()
+        });
+        let positions = positions.iter().map(|&position| position as usize);
+        Population { ids, candidates }.select_collector_pool(positions)
+    }
+
+    /// Returns the aggregators of the row of `position` at the height with `randomness`.
+    fn select_row_aggregators(&self, randomness: &Hash, position: Option<usize>) -> Recipients {
+        let ids = self.validators.get_ids();
+        let row = position.map(|position| Grid::new(ids.len()).get_row(position));
+        let primary_ids = row.map_or(&[][..], |row| self.load_aggregators(row));
+        let row_ids = list_row_ids(ids, position);
+        let seed = hash_value("dervanta/vote-aggregators", &(randomness, row_ids.first()));
+        Recipients::new(primary_ids.to_vec(), seed, &row_ids)
     }
 }
 
@@ -163,11 +238,12 @@ pub(crate) fn select_share_collectors(
     let class = index % (ids.len() / (2 * group.members.len())).max(1);
     let generation = index / parameters.group_count as usize;
     let seed = hash_value("dervanta/group-roles", &(generation, class));
-    let entrants = group.members.iter().map(|&id| (id, validators.get_position(id)));
-    list_ids(Population { ids, candidates }.select_by_sector(seed, entrants, 1))
+    let members = iter_by_priority(seed, group.members.iter().copied(), |&id| id);
+    let ranking = members.map(|id| (id, validators.get_position(id)));
+    list_ids(Population { ids, candidates }.select_by_sector(ranking, 1))
 }
 
-/// Returns output `id` of SplitMix64. Each height ranks every validator, which would take
+/// Returns output `id` of SplitMix64. An epoch ranks every validator, which would take
 /// milliseconds with a cryptographic hash, and nobody chooses either input.
 fn compute_priority(seed: &Hash, id: ValidatorId) -> u64 {
     let seed = u64::from_le_bytes(*seed.0.first_chunk().expect("a hash has 32 bytes"));
@@ -269,7 +345,6 @@ pub struct GroupRoles {
     pub group: Arc<SigningGroup>,
     /// Members that combine its shares.
     pub collectors: Recipients,
-    member_indices: BTreeMap<ValidatorId, u16>,
 }
 
 impl GroupRoles {
@@ -285,8 +360,7 @@ impl GroupRoles {
         let primary_ids = select_share_collectors(&group, parameters, validators, candidates);
         let seed = hash_value("dervanta/share-collectors", randomness);
         let collectors = Recipients::new(primary_ids, seed, &group.members);
-        let member_indices = group.members.iter().copied().zip(0..).collect();
-        Self { group, collectors, member_indices }
+        Self { group, collectors }
     }
 
     /// Returns the roles of the group that `randomness` selects at the height of `context`.
@@ -312,7 +386,7 @@ impl GroupRoles {
 
     /// Returns the member index of `id`, or `None` if it is not a member.
     pub fn get_member_index(&self, id: ValidatorId) -> Option<u16> {
-        self.member_indices.get(&id).copied()
+        self.group.members.iter().position(|&member| member == id)?.try_into().ok()
     }
 }
 
@@ -335,21 +409,10 @@ pub struct VoteRoles {
     pub collectors: Recipients,
     /// The pool from which the beacon has selected the primary `collectors`.
     pub candidate_ids: Vec<ValidatorId>,
-    epoch: EpochSeed,
+    epoch: Arc<EpochRoles>,
     randomness: Hash,
-    /// The aggregators of each row from which an aggregate has arrived.
+    /// The aggregators of each row from which an aggregate of another than a primary has arrived.
     row_aggregators: BTreeMap<usize, Recipients>,
-}
-
-fn select_row_aggregators(
-    epoch: EpochSeed,
-    randomness: &Hash,
-    ids: &[ValidatorId],
-    position: Option<usize>,
-) -> Recipients {
-    let row_ids = list_row_ids(ids, position);
-    let seed = hash_value("dervanta/vote-aggregators", &(randomness, row_ids.first()));
-    Recipients::new(epoch.select_aggregators(&row_ids), seed, &row_ids)
 }
 
 impl VoteRoles {
@@ -360,18 +423,27 @@ impl VoteRoles {
         local_id: ValidatorId,
         randomness: &Hash,
     ) -> Self {
-        let HeightContext { validators, role_candidates: candidates, .. } = context;
-        let epoch = EpochSeed::new(chain_id, context);
-        let ids = validators.get_ids();
+        let epoch = EpochRoles::load_roles(chain_id, context, None);
+        Self::from_epoch(epoch, &context.role_candidates, local_id, randomness)
+    }
+
+    /// Performs [`Self::new`] for a height of `epoch` with `candidates`.
+    pub(crate) fn from_epoch(
+        epoch: Arc<EpochRoles>,
+        candidates: &RoleCandidates,
+        local_id: ValidatorId,
+        randomness: &Hash,
+    ) -> Self {
+        let ids = epoch.validators.get_ids();
         let collector_seed = hash_value("dervanta/vote-collectors", randomness);
-        let population = Population { ids, candidates };
-        let pool = epoch.select_collector_pool(population);
+        let pool = epoch.select_collector_pool(candidates);
         let candidate_ids = list_ids(pool.clone());
-        let primary_ids = list_ids(population.select_by_sector(collector_seed, pool, 1));
+        let ranking = iter_by_priority(collector_seed, pool, |&(id, _)| id);
+        let primary_ids = list_ids(Population { ids, candidates }.select_by_sector(ranking, 1));
         let collectors = Recipients::new(primary_ids, collector_seed, ids);
-        let position = validators.get_position(local_id);
+        let position = epoch.validators.get_position(local_id);
         Self {
-            aggregators: select_row_aggregators(epoch, randomness, ids, position),
+            aggregators: epoch.select_row_aggregators(randomness, position),
             collectors,
             candidate_ids,
             epoch,
@@ -380,21 +452,20 @@ impl VoteRoles {
         }
     }
 
-    /// Returns the role of `sender` in its row, or `None` if it is not in `validators`.
-    pub(crate) fn classify_sender(
-        &mut self,
-        validators: &ValidatorSet,
-        sender: ValidatorId,
-    ) -> Option<SenderClass> {
-        let (ids, position) = (validators.get_ids(), validators.get_position(sender)?);
-        let aggregators = (self.row_aggregators.entry(Grid::new(ids.len()).get_row(position)))
-            .or_insert_with(|| {
-                select_row_aggregators(self.epoch, &self.randomness, ids, Some(position))
-            });
-        Some(match (aggregators.is_primary(sender), aggregators.contains(sender)) {
-            (true, _) => SenderClass::Primary,
-            (false, true) => SenderClass::Backup,
-            (false, false) => SenderClass::Unselected,
+    /// Returns the role of `sender` in its row, or `None` if it is not in the validator set.
+    pub(crate) fn classify_sender(&mut self, sender: ValidatorId) -> Option<SenderClass> {
+        let validators = &self.epoch.validators;
+        let position = validators.get_position(sender)?;
+        let row = Grid::new(validators.get_ids().len()).get_row(position);
+        if self.epoch.load_aggregators(row).contains(&sender) {
+            return Some(SenderClass::Primary);
+        }
+        let aggregators = (self.row_aggregators.entry(row))
+            .or_insert_with(|| self.epoch.select_row_aggregators(&self.randomness, Some(position)));
+        Some(if aggregators.contains(sender) {
+            SenderClass::Backup
+        } else {
+            SenderClass::Unselected
         })
     }
 }

@@ -4,8 +4,7 @@ use dervanta_types::api::RolesResponse;
 use dervanta_types::{Height, ValidatorId, View};
 
 use super::Replica;
-use crate::roles::{EpochSeed, list_row_ids};
-use crate::{Grid, Recipients, rank_proposers};
+use crate::{Recipients, rank_proposers};
 
 fn get_backup_ids(recipients: &Recipients) -> &[ValidatorId] {
     &recipients.get_all_ids()[recipients.get_primary_ids().len()..]
@@ -29,10 +28,6 @@ impl Replica {
         let share_collectors =
             [&selection.group_roles.collectors, &self.round.parent_roles.collectors];
         let vote_collectors = &selection.vote_roles.collectors;
-        let epoch = EpochSeed::new(&self.env.chain_id, context);
-        // The first column has one cell in each row.
-        let rows =
-            Grid::new(ids.len()).iter_column(0).map(|position| list_row_ids(ids, Some(position)));
         Some(RolesResponse {
             height,
             view,
@@ -44,7 +39,7 @@ impl Replica {
             vote_collectors: vote_collectors.get_primary_ids().to_vec(),
             vote_candidates: selection.vote_roles.candidate_ids.clone(),
             vote_backups: get_backup_ids(vote_collectors).to_vec(),
-            aggregators: rows.flat_map(|row_ids| epoch.select_aggregators(&row_ids)).collect(),
+            aggregators: self.round.epoch_roles.list_aggregators(),
         })
     }
 }

@@ -16,7 +16,7 @@ use crate::collector::Collector;
 use crate::environment::Environment;
 use crate::proposer_batches::ProposerBatches;
 use crate::ranks::rank_proposers;
-use crate::roles::{GroupRoles, VoteRoles};
+use crate::roles::{EpochRoles, GroupRoles, VoteRoles};
 use crate::shares::ShareCollector;
 use crate::slots::Slots;
 use crate::timing::{ViewDelay, ViewSchedule};
@@ -63,6 +63,7 @@ pub(super) struct Round {
     pub nonempty_height: Height,
     /// Neighbours that have reported being at this height.
     pub neighbours_at_height: BTreeSet<ValidatorId>,
+    pub epoch_roles: Arc<EpochRoles>,
     pub parent_roles: GroupRoles,
     pub parent_header: Option<Arc<Header>>,
     /// The [`PendingBlock::arrival_time`] of the parent, if it was seen before it was final.
@@ -100,6 +101,8 @@ impl Round {
         previous: Option<&Round>,
     ) -> Self {
         let height = context.get_height();
+        let previous_roles = previous.map(|round| &round.epoch_roles);
+        let epoch_roles = EpochRoles::load_roles(&env.chain_id, &context, previous_roles);
         let previous = previous.filter(|round| round.height.get_next() == height);
         let parent_block = previous.and_then(|round| round.final_block.as_ref());
         let mut proposer_batches = ProposerBatches::new(height, parent_block);
@@ -120,6 +123,7 @@ impl Round {
                 _ => context.parent.statement.height,
             },
             neighbours_at_height: BTreeSet::new(),
+            epoch_roles,
             parent_roles: GroupRoles::select_parent_group(&env.chain_id, &context),
             parent_header: parent_block.map(|block| block.header.clone()),
             parent_arrival_time: previous
@@ -206,7 +210,8 @@ impl Round {
     ) {
         let randomness = compute_randomness(&env.chain_id, Some(&beacon));
         let group_roles = GroupRoles::select_group(&self.context, &randomness);
-        let vote_roles = VoteRoles::new(&env.chain_id, &self.context, env.local_id, &randomness);
+        let (epoch, candidates) = (self.epoch_roles.clone(), &self.context.role_candidates);
+        let vote_roles = VoteRoles::from_epoch(epoch, candidates, env.local_id, &randomness);
         if group_roles.get_member_index(env.local_id).is_some() {
             env.prepare_links(group_roles.collectors.get_primary_ids());
         }

@@ -174,7 +174,7 @@ impl Replica {
             && (vote_roles.collectors.contains(env.local_id)
                 || self.volunteers.has_offered(*height))
             && is_vote_needed(self.safety.get_height(*height), &vote)
-            && let Some(class) = vote_roles.classify_sender(validators, peer)
+            && let Some(class) = vote_roles.classify_sender(peer)
             && (class != SenderClass::Unselected || is_waiting)
         {
             let sender = (peer, class);
