@@ -23,7 +23,7 @@ use crate::node::Node;
 
 const LOCAL_ID: ValidatorId = ValidatorId(1);
 /// These heights hold the restart fence and fill the caches, and are not reported.
-const WARM_UP_HEIGHT_COUNT: u32 = 4;
+const WARM_UP_HEIGHT_COUNT: u32 = 22;
 /// Time between two of the five artifacts of a height.
 const STEP_DURATION: Duration = Duration::from_millis(110);
 

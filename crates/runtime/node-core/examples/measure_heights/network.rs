@@ -22,8 +22,9 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 const VALIDATORS_PER_GROUP: u32 = 50;
-/// The probability that a row sum lacks the vote of a running validator.
-const LATE_VOTE_PROBABILITY: f64 = 0.12;
+/// The probabilities that a row sum lacks the vote of a running validator. An aggregator reports
+/// after an interval, at two thirds of its row, at eight ninths and at the end.
+const LATE_VOTE_PROBABILITIES: [f64; 4] = [0.4, 0.33, 0.11, 0.0];
 
 pub struct Network {
     pub genesis: Arc<Genesis>,
@@ -95,9 +96,13 @@ impl Network {
         let grid = Grid::new(ids.len());
         let mut rows = Vec::from_iter(0..grid.iter_column(0).count());
         rows.shuffle(&mut self.rng);
+        let mut late_probabilities = LATE_VOTE_PROBABILITIES.repeat(rows.len());
+        late_probabilities.shuffle(&mut self.rng);
         let mut positions = Vec::from_iter(rows.into_iter().flat_map(|row| grid.iter_row(row)));
         positions.retain(|&position| ids[position] != local_id && self.is_running(ids[position]));
-        positions.sort_by_cached_key(|_| self.rng.random_bool(LATE_VOTE_PROBABILITY));
+        positions.sort_by_cached_key(|&position| {
+            self.rng.random_bool(late_probabilities[grid.get_row(position)])
+        });
         let signers = Bitmap::from_iter(positions.into_iter().take(compute_quorum(ids.len())));
         Certificate { vote, signature: self.sign_votes(ids, &signers, &vote), signers }
     }
