@@ -72,6 +72,7 @@ impl ContextBuilder {
     /// Decodes the next epoch's validator set, so that the epoch's first height does not wait for it.
     pub fn prepare_next_epoch(&mut self, membership: &Membership) {
         self.validator_sets.load_set(membership, get_next_epoch_height(membership));
+        self.validator_sets.extend_key_tables();
     }
 
     /// The key-setup thread completes the keys of an on-chain group, so that costs nothing here.

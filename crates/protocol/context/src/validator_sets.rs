@@ -12,12 +12,14 @@ use crate::keys::BlsValidatorKeys;
 
 /// The sets of the tip's height, of the next height and of the next epoch.
 const MAX_CACHED_SET_COUNT: usize = 3;
+/// About 3 ms of work, which completes the tables of 10,000 keys in 20 steps.
+const TABLE_COUNT_PER_STEP: usize = 128;
 
 /// The most recently decoded validator sets.
 #[derive(Default)]
 pub struct ValidatorSetCache {
-    /// Each set with the ciphersuite of its votes. The most recently built set is last.
-    sets: VecDeque<(Arc<ValidatorSet>, VoteScheme)>,
+    /// Each set with its vote keys and their ciphersuite. The most recently built set is last.
+    sets: VecDeque<(Arc<ValidatorSet>, Arc<KeySet>, VoteScheme)>,
 }
 
 impl ValidatorSetCache {
@@ -42,15 +44,25 @@ impl ValidatorSetCache {
         let get_record = |id: &ValidatorId| membership.get_validator(*id).expect("id is in a set");
         let load_key = |id: &ValidatorId| *membership.load_vote_key(*id).expect("id is in a set");
         let vote_keys: Vec<_> = ids.iter().map(load_key).collect();
-        let vote_keys = Arc::new(KeySet::from_trusted_keys(&vote_keys));
+        let vote_keys = Arc::new(KeySet::from_trusted_keys(&vote_keys, self.get_newest_keys()));
         let identity_keys = ids.iter().map(|id| get_record(id).identity_key).collect();
-        let keys = Box::new(BlsValidatorKeys::new(identity_keys, vote_keys, scheme));
+        let keys = Box::new(BlsValidatorKeys::new(identity_keys, vote_keys.clone(), scheme));
         let set = Arc::new(ValidatorSet::new(ids.clone(), keys));
         if self.sets.len() == MAX_CACHED_SET_COUNT {
             self.sets.pop_front();
         }
-        self.sets.push_back((set.clone(), scheme));
+        self.sets.push_back((set.clone(), vote_keys, scheme));
         set
+    }
+
+    /// Does a bounded part of the work that makes the certificates of the newest set cheaper to
+    /// verify. The sets after it inherit the result.
+    pub fn extend_key_tables(&self) {
+        self.get_newest_keys().inspect(|keys| keys.build_tables(TABLE_COUNT_PER_STEP));
+    }
+
+    fn get_newest_keys(&self) -> Option<&KeySet> {
+        self.sets.back().map(|(_, keys, _)| &**keys)
     }
 }
 

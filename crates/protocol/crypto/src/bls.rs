@@ -1,22 +1,34 @@
 //! BLS signatures and multisignatures on BLS12-381, with signatures in G1 and keys in G2.
 
+mod key_set;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::fmt;
 use std::iter::Sum;
-use std::sync::{Arc, Mutex};
 
 use blst::blst_fp12;
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use group::{CurveAffine, Group};
 use zeroize::ZeroizeOnDrop;
 
+pub use self::key_set::KeySet;
 use crate::curve::{decompress_g1, decompress_g2, hash_to_scalar, sum_g2, sum_products_g1};
-use crate::{BlsPublicKey, BlsSignature, CryptoError, hash_parts};
+use crate::{BlsPublicKey, BlsSignature, CryptoError, Hash, hash_parts};
 
 /// Hash-to-curve domain separation tag of the basic scheme, which groups sign with.
 pub(crate) const SIGNATURE_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 
 /// Hash-to-curve domain separation tag of proofs of possession.
 const POSSESSION_DST: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/// The messages that a validator signs or verifies in about two heights.
+const MAX_CACHED_POINT_COUNT: usize = 12;
+
+thread_local! {
+    /// The newest results of [`hash_to_g1`], each with the hash of its arguments.
+    static MESSAGE_POINTS: RefCell<VecDeque<(Hash, G1Affine)>> = RefCell::default();
+}
 
 /// The ciphersuite of a vote, as the IETF draft on BLS signatures defines them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -156,7 +168,7 @@ impl VerifyingKey {
         signature: &BlsSignature,
     ) -> Option<SignatureClaim> {
         let signature = decode_signature(signature)?;
-        SignatureClaim::new(self.0, hash_to_g1(message, dst).into(), signature)
+        SignatureClaim::new(self.0, hash_to_g1(message, dst), signature)
     }
 
     fn verify_with_dst(&self, message: &[u8], dst: &[u8], signature: &BlsSignature) -> bool {
@@ -223,8 +235,21 @@ pub(crate) fn decode_signature(signature: &BlsSignature) -> Option<G1Affine> {
     decompress_g1(signature).filter(|point| point.is_torsion_free().into())
 }
 
-pub(crate) fn hash_to_g1(message: &[u8], dst: &[u8]) -> G1Projective {
-    G1Projective::hash_to_curve(message, dst, &[])
+/// A validator signs a vote and then verifies one or more sums of it, so the result is cached.
+pub(crate) fn hash_to_g1(message: &[u8], dst: &[u8]) -> G1Affine {
+    let key = hash_parts("dervanta/bls/message", &[&dst.len().to_le_bytes(), dst, message]);
+    MESSAGE_POINTS.with_borrow_mut(|points| {
+        points
+            .iter()
+            .find(|(held_key, _)| *held_key == key)
+            .map(|&(_, point)| point)
+            .unwrap_or_else(|| {
+                let point = G1Projective::hash_to_curve(message, dst, &[]).into();
+                points.truncate(MAX_CACHED_POINT_COUNT - 1);
+                points.push_front((key, point));
+                point
+            })
+    })
 }
 
 /// Sums signatures or aggregates. Returns `None` if there are none or one is not a curve point.
@@ -239,159 +264,18 @@ pub fn aggregate_signatures<'a>(
     Some(BlsSignature(sum.to_compressed()))
 }
 
-/// The sum of some keys of a [`KeySet`].
-#[derive(Debug)]
-struct KeySum {
-    has_signed: Vec<bool>,
-    point: G2Affine,
-}
-
-/// The points that a sum adds, and those that it subtracts.
-#[derive(Default)]
-struct Terms<'a> {
-    added: Vec<&'a G2Affine>,
-    subtracted: Vec<&'a G2Affine>,
-}
-
-/// An ordered list of decompressed keys, for the verification of multisignatures.
-#[derive(Debug)]
-pub struct KeySet {
-    keys: Vec<G2Affine>,
-    /// The sums of the keys whose indices agree modulo the square root of their number. Those are
-    /// the rows of the overlay's grid, and a certificate mostly has all of a row or none.
-    row_sums: Vec<G2Affine>,
-    /// The newest sum of more than half of the keys. While many validators are down, every row has
-    /// gaps, but consecutive certificates have nearly the same signers.
-    last_majority: Mutex<Option<Arc<KeySum>>>,
-}
-
-impl KeySet {
-    /// Decodes keys that each passed [`VerifyingKey::decode`] and a proof of possession before.
-    ///
-    /// One key without such a proof could forge an aggregate of all the others.
-    pub fn decode_trusted<'a>(
-        public_keys: impl IntoIterator<Item = &'a BlsPublicKey>,
-    ) -> Result<Self, CryptoError> {
-        let keys = public_keys.into_iter().map(decompress_g2).collect::<Result<Vec<_>, _>>()?;
-        Ok(Self::from_points(keys))
-    }
-
-    /// Collects decoded keys that each passed a proof of possession before.
-    pub fn from_trusted_keys(keys: &[VerifyingKey]) -> Self {
-        Self::from_points(keys.iter().map(|key| key.0).collect())
-    }
-
-    fn from_points(keys: Vec<G2Affine>) -> Self {
-        let row_count = keys.len().isqrt();
-        let sum_row = |row| sum_g2(keys[row..].iter().step_by(row_count)).into();
-        Self {
-            row_sums: (0..row_count).map(sum_row).collect(),
-            keys,
-            last_majority: Mutex::default(),
-        }
-    }
-
-    /// Returns whether `signature` aggregates one vote on `message` from each signer.
-    ///
-    /// Returns `false` unless `signer_indices` is non-empty, strictly ascending and in range.
-    #[must_use]
-    pub fn verify_aggregate(
-        &self,
-        scheme: VoteScheme,
-        signer_indices: &[usize],
-        message: &[u8],
-        signature: &BlsSignature,
-    ) -> bool {
-        self.decode_aggregate(scheme, signer_indices, message, signature)
-            .is_some_and(|claim| claim.verify_alone())
-    }
-
-    /// Returns the claim that [`Self::verify_aggregate`] checks, unless an argument is malformed.
-    pub fn decode_aggregate(
-        &self,
-        scheme: VoteScheme,
-        signer_indices: &[usize],
-        message: &[u8],
-        signature: &BlsSignature,
-    ) -> Option<SignatureClaim> {
-        if !signer_indices.is_sorted_by(|left, right| left < right)
-            || *signer_indices.last()? >= self.keys.len()
-        {
-            return None;
-        }
-        let key = VerifyingKey(self.sum_keys(signer_indices).into());
-        key.decode_claim_with_dst(message, scheme.get_dst(), signature)
-    }
-
-    /// Starts from the row sums or from the last majority, whichever needs fewer terms.
-    fn sum_keys(&self, signer_indices: &[usize]) -> G2Projective {
-        if signer_indices.len() <= self.row_sums.len() {
-            return sum_g2(signer_indices.iter().map(|&index| &self.keys[index]));
-        }
-        let mut has_signed = vec![false; self.keys.len()];
-        signer_indices.iter().for_each(|&index| has_signed[index] = true);
-        let lock_majority = || self.last_majority.lock().expect("no holder of the lock panics");
-        let base = lock_majority().clone();
-        let changes = base.as_deref().map(|base| self.list_changed_terms(base, &has_signed));
-        let Terms { added, subtracted } =
-            (changes.into_iter().chain([self.list_row_terms(&has_signed)]))
-                .min_by_key(|terms| terms.added.len() + terms.subtracted.len())
-                .unwrap_or_default();
-        let sum = sum_g2(added) - sum_g2(subtracted);
-        if 2 * signer_indices.len() > self.keys.len() {
-            let majority = Arc::new(KeySum { has_signed, point: sum.into() });
-            *lock_majority() = Some(majority);
-        }
-        sum
-    }
-
-    fn list_changed_terms<'a>(&'a self, base: &'a KeySum, has_signed: &[bool]) -> Terms<'a> {
-        let mut terms = Terms { added: vec![&base.point], subtracted: Vec::new() };
-        for (key, change) in self.keys.iter().zip(base.has_signed.iter().zip(has_signed)) {
-            match change {
-                (false, true) => terms.added.push(key),
-                (true, false) => terms.subtracted.push(key),
-                _ => {}
-            }
-        }
-        terms
-    }
-
-    /// In each row, adds up the signers or subtracts the non-signers, whichever are fewer.
-    fn list_row_terms(&self, has_signed: &[bool]) -> Terms<'_> {
-        let mut terms = Terms::default();
-        for (row, row_sum) in self.row_sums.iter().enumerate() {
-            let cells =
-                self.keys[row..].iter().zip(&has_signed[row..]).step_by(self.row_sums.len());
-            let iter_keys = |is_signer| {
-                cells.clone().filter(move |cell| *cell.1 == is_signer).map(|cell| cell.0)
-            };
-            if 2 * iter_keys(true).count() <= cells.len() {
-                terms.added.extend(iter_keys(true));
-            } else {
-                terms.added.push(row_sum);
-                terms.subtracted.extend(iter_keys(false));
-            }
-        }
-        terms
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn sums_the_keys_of_every_subset() {
-        let keys: Vec<_> =
-            (0..10).map(|seed| SecretKey::from_seed(&[seed; 32]).get_public_key()).collect();
-        let key_set = KeySet::decode_trusted(&keys).unwrap();
-        // Consecutive subsets are similar in the first pass, and unrelated in the second.
-        for subset in (0..1024).chain((0..1024).map(|index| index * 619 % 1024)) {
-            let indices: Vec<_> =
-                (0..keys.len()).filter(|index| subset >> index & 1 == 1).collect();
-            let expected = sum_g2(indices.iter().map(|&index| &key_set.keys[index]));
-            assert_eq!(key_set.sum_keys(&indices), expected, "indices {indices:?}");
+    fn caches_the_point_of_each_message_and_tag() {
+        let inputs = (0..3 * MAX_CACHED_POINT_COUNT as u8).flat_map(|index| [index, index / 2]);
+        for message in inputs.map(|index| vec![index % 5; usize::from(index / 5)]) {
+            for dst in [SIGNATURE_DST, POSSESSION_DST] {
+                let expected = G1Projective::hash_to_curve(&message, dst, &[]);
+                assert_eq!(hash_to_g1(&message, dst), expected.into());
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! BLS12-381 operations that `blstrs` lacks or computes too slowly for public inputs.
 
-use blst::{MultiPoint, blst_p2_affine};
+use blst::{MultiPoint, blst_p2, blst_p2_affine, p2_affines};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::{Field, PrimeField};
 use group::{CurveAffine, Group};
@@ -40,6 +40,22 @@ pub(crate) fn sum_g2<'a>(points: impl IntoIterator<Item = &'a G2Affine>) -> G2Pr
         *sum.as_mut() = points.add();
     }
     sum
+}
+
+/// Converts `points` with one inversion.
+pub(crate) fn normalize_g2(points: &[G2Projective]) -> Vec<G2Affine> {
+    let mut affine_points = vec![G2Affine::identity(); points.len()];
+    // The bulk conversion is not defined for the identity.
+    let (outputs, inputs): (Vec<_>, Vec<blst_p2>) = (affine_points.iter_mut().zip(points))
+        .filter(|(_, point)| !bool::from(point.is_identity()))
+        .map(|(output, point)| (output, *point.as_ref()))
+        .unzip();
+    if !inputs.is_empty() {
+        for (output, point) in outputs.into_iter().zip(p2_affines::from(&inputs).as_slice()) {
+            *output.as_mut() = *point;
+        }
+    }
+    affine_points
 }
 
 /// Returns the sum of `point * scalar` over `terms`, in variable time. Scalars are little-endian.

@@ -82,7 +82,7 @@ pub fn find_invalid_shares(
         let weight = u128::from_le_bytes(*digest.0.first_chunk().expect("a hash has 32 bytes"));
         decoded_shares.push(WeightedShare { member_index, key, point, weight });
     }
-    let message_point = hash_to_g1(message, SIGNATURE_DST).into();
+    let message_point = hash_to_g1(message, SIGNATURE_DST);
     let invalid_indices = find_invalid_items(&decoded_shares, |run| match run {
         [share] => share.key.verify_points(&message_point, &share.point),
         _ => {
