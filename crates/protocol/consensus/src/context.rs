@@ -145,16 +145,16 @@ impl ValidatorSet {
         })
     }
 
-    /// Returns whether a quorum of this set signed `certificate`, and `notarization` is valid.
-    pub(crate) fn verify_notarized_certificate(
+    /// Returns whether a quorum of this set signed `certificate`, and `other` is valid.
+    pub(crate) fn verify_certificate_with(
         &self,
         chain_id: &ChainId,
         Certificate { vote, signers, signature }: &Certificate,
-        notarization: &GroupSignature<'_>,
+        other: &GroupSignature<'_>,
     ) -> bool {
         let message = vote.compute_message(chain_id);
         self.list_quorum_positions(signers).is_some_and(|positions| {
-            self.keys.verify_votes_with(&positions, &message, signature, notarization)
+            self.keys.verify_votes_with(&positions, &message, signature, other)
         })
     }
 

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use dervanta_lanes::LaneRequest;
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    Block, BlockId, Certificate, FinalBlock, Header, Height, MAX_LANE_BATCH_COUNT, ProtocolVersion,
-    ValidatorId, VoteKind, is_within_block_limits,
+    Block, BlockId, FinalBlock, Header, Height, MAX_LANE_BATCH_COUNT, ProtocolVersion,
+    StateStatement, ValidatorId, VoteKind, is_within_block_limits,
 };
 
 use super::Replica;
 use super::ranking::Ranking;
 use super::round::PendingBlock;
 use crate::fence::Finding;
-use crate::{Action, Justification, Message, SafetyRecord};
+use crate::{Action, GroupSignature, HeightContext, Justification, Message, SafetyRecord};
 
 impl Replica {
     /// Stores `header` from `peer` if it is valid at the current height, and returns whether it is.
@@ -34,30 +34,42 @@ impl Replica {
 
     fn is_header_valid(&self, header: &Header) -> bool {
         let (context, parent) = (&self.round.context, &self.round.context.parent);
-        let is_parent_certificate = |certificate: &Certificate| {
-            certificate.vote.height == parent.statement.height
-                && certificate.vote.kind == VoteKind::Commit(parent.statement.block_id)
-                && context.parent_validators.verify_certificate(&self.env.chain_id, certificate)
-        };
         header.height == self.round.height
             && header.parent_id == parent.statement.block_id
             && parent.time.permits_next_timestamp(&self.env.parameters, header.timestamp_ms)
             && context.validators.get_position(header.proposer).is_some()
             && self.round.selection.as_ref().is_some_and(|held| held.beacon == header.beacon)
             && header.parent_state_root == parent.statement.state_root
-            && header.parent_state_signature.is_none_or(|signature| {
-                let message = parent.statement.compute_message(&self.env.chain_id);
-                self.round.state_signature == Some(signature)
-                    || context.parent_group.keys.verify_signature(&message, &signature)
-            })
             && header.parent_receipt_root == parent.receipt_root
             && self.is_body_permitted(header)
-            && match &header.parent_certificate {
-                None => parent.statement.height == Height(0),
-                Some(held) => {
-                    parent.certificate.as_ref() == Some(held) || is_parent_certificate(held)
-                }
+            && (header.parent_certificate.is_some() || parent.statement.height == Height(0))
+            && self.verify_header_signatures(header)
+    }
+
+    /// Verifies those of the header's signatures on its parent that the node has not verified yet.
+    fn verify_header_signatures(&self, header: &Header) -> bool {
+        let (round, chain_id) = (&self.round, &self.env.chain_id);
+        let HeightContext { parent, parent_group, parent_validators, .. } = &round.context;
+        let certificate =
+            header.parent_certificate.as_ref().filter(|held| !round.has_parent_certificate(held));
+        let signature = header.parent_state_signature;
+        let signature =
+            signature.filter(|&held| !round.has_state_signature(held)).map(|signature| {
+                let message = parent.statement.compute_message(chain_id);
+                GroupSignature { keys: &*parent_group.keys, message, signature }
+            });
+        let StateStatement { height, block_id, .. } = parent.statement;
+        match (certificate, signature) {
+            (Some(held), _) if !held.vote.commits_block(height, block_id) => false,
+            (None, None) => true,
+            (None, Some(held)) => held.keys.verify_signature(&held.message, &held.signature),
+            (Some(certificate), None) => {
+                parent_validators.verify_certificate(chain_id, certificate)
             }
+            (Some(certificate), Some(signature)) => {
+                parent_validators.verify_certificate_with(chain_id, certificate, &signature)
+            }
+        }
     }
 
     fn is_body_permitted(&self, header: &Header) -> bool {
@@ -151,7 +163,7 @@ impl Replica {
     }
 
     /// Returns the blocks that a notarization or certificate makes worth fetching.
-    fn list_chosen_blocks(&self) -> Vec<BlockId> {
+    pub(super) fn list_chosen_blocks(&self) -> Vec<BlockId> {
         if let Some(block_id) = self.get_final_block_id() {
             return vec![block_id];
         }

@@ -8,7 +8,8 @@ use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_lanes::LaneRequest;
 use dervanta_overlay::Retry;
 use dervanta_types::{
-    Batch, Block, BlockId, Header, Height, ValidatorId, Vote, VoteKind, compute_randomness,
+    Batch, Block, BlockId, Certificate, Header, Height, ValidatorId, Vote, VoteKind,
+    compute_randomness,
 };
 
 use crate::aggregator::Aggregator;
@@ -161,6 +162,18 @@ impl Round {
 
     pub fn get_header(&self, block_id: &BlockId) -> Option<&Arc<Header>> {
         self.blocks.get(block_id).map(|pending| &pending.header)
+    }
+
+    /// Returns whether the node has verified exactly this commit `certificate` of the parent.
+    pub fn has_parent_certificate(&self, certificate: &Certificate) -> bool {
+        let held = self.blocks.values().map(|pending| &pending.header.parent_certificate);
+        held.chain([&self.context.parent.certificate]).flatten().any(|held| held == certificate)
+    }
+
+    /// Returns whether the node has verified exactly this `signature` on the parent's state.
+    pub fn has_state_signature(&self, signature: BlsSignature) -> bool {
+        let held = self.blocks.values().map(|pending| pending.header.parent_state_signature);
+        held.chain([self.state_signature]).any(|held| held == Some(signature))
     }
 
     /// Completes the proposals that name the same batch as `own_batch`, without a download.

@@ -141,7 +141,9 @@ impl Replica {
         let Some((roles, message)) = self.round.find_open_subject(&self.env, subject) else {
             return Verdict::Ignored;
         };
-        if !roles.group.keys.verify_signature(&message, &signature) {
+        let is_known =
+            matches!(subject, Subject::State(_)) && self.round.has_state_signature(signature);
+        if !is_known && !roles.group.keys.verify_signature(&message, &signature) {
             return Verdict::Invalid(BanCause::InvalidGroupSignature(subject.get_height()));
         }
         self.accept_group_signature(subject, signature);

@@ -272,7 +272,7 @@ impl Replica {
                 let message = compute_notarization_message(chain_id, height, view, &block_id);
                 let notarization =
                     GroupSignature { keys: &*group_roles.group.keys, message, signature };
-                validators.verify_notarized_certificate(chain_id, certificate, &notarization)
+                validators.verify_certificate_with(chain_id, certificate, &notarization)
             }
             _ => false,
         }
