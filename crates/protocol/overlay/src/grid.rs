@@ -66,8 +66,9 @@ impl Grid {
     /// Returns the positions in `sector`, row by row. It can be empty only if the grid has fewer
     /// than [`SECTOR_COUNT`] positions.
     pub fn iter_sector(&self, sector: usize) -> impl Iterator<Item = usize> + use<> {
-        let grid = *self;
-        self.iter_rows().filter(move |&position| grid.get_sector(position) == sector)
+        let [start, end] =
+            [sector, sector + 1].map(|index| (index * self.position_count).div_ceil(SECTOR_COUNT));
+        self.iter_rows().skip(start).take(end - start)
     }
 }
 
@@ -96,6 +97,9 @@ mod tests {
             let sectors: Vec<Vec<_>> =
                 (0..SECTOR_COUNT).map(|sector| grid.iter_sector(sector).collect()).collect();
             assert_eq!(sectors.concat(), Vec::from_iter(grid.iter_rows()));
+            for (sector, positions) in sectors.iter().enumerate() {
+                assert!(positions.iter().all(|&position| grid.get_sector(position) == sector));
+            }
             let sizes = position_count / SECTOR_COUNT..=position_count.div_ceil(SECTOR_COUNT);
             assert!(sectors.iter().all(|sector| sizes.contains(&sector.len())));
         }

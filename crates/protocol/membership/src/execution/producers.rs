@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use dervanta_crypto::Sampler;
 use dervanta_overlay::{Grid, SECTOR_COUNT};
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{LANE_COUNT, LaneSegment, ProtocolVersion, ValidatorId};
+use dervanta_types::{Bitmap, LANE_COUNT, LaneSegment, ProtocolVersion, ValidatorId};
 
 use super::BlockExecution;
 use crate::state::State;
@@ -45,7 +45,13 @@ impl BlockExecution<'_> {
         let silences = self.has_sector_producers().then_some(&self.state.extension.lane_silences);
         lanes.schedule_terms(&self.state.parameters, self.height, silences, |sector| {
             let id = if self.has_sector_producers() {
-                sample_id(&mut sampler, &self.narrow_candidates(&candidates, &producers, sector))
+                let narrow = || self.narrow_candidates(&candidates, &producers, sector);
+                let ids = match self.list_sector_candidates(&producers, sector) {
+                    ids if ids.is_empty() => narrow(),
+                    ids => ids,
+                };
+                debug_assert_eq!(ids, narrow());
+                sample_id(&mut sampler, &ids)
             } else {
                 sample_uniformly(&mut sampler, &candidates, &producers)
             };
@@ -53,6 +59,27 @@ impl BlockExecution<'_> {
             id
         });
         self.state.lanes = lanes;
+    }
+
+    /// Returns the result of [`Self::narrow_candidates`] if that skips no step, and otherwise nothing.
+    /// It visits only the validators of `sector`.
+    fn list_sector_candidates(
+        &self,
+        producers: &[ValidatorId],
+        sector: Option<usize>,
+    ) -> Vec<ValidatorId> {
+        let (validator_set, roles) =
+            (self.state.get_validator_set(self.height), self.state.get_role_candidates());
+        let grid = Grid::new(validator_set.len());
+        let positions: Bitmap =
+            sector.into_iter().flat_map(|sector| grid.iter_sector(sector)).collect();
+        let ids = positions.iter_positions().map(|position| validator_set[position]);
+        ids.filter(|&id| {
+            roles.is_capable(id)
+                && !producers.contains(&id)
+                && !self.state.registry.get_lifecycle(id).is_slashed()
+        })
+        .collect()
     }
 
     /// Keeps the `candidates` that are capable, then those outside `producers`, and then those in
