@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash, ed25519};
 use dervanta_lanes::{ChainTip, LaneKeys, Topology};
 use dervanta_ledger::KeyRecords;
@@ -40,9 +39,7 @@ impl LaneKeys for IdentityKeys {
     }
 
     fn verify_ticket(&self, producer: ValidatorId, message: &Hash, ticket: &BlsSignature) -> bool {
-        (self.membership.get_validator(producer))
-            .and_then(|validator| VerifyingKey::decode_trusted(&validator.vote_key).ok())
-            .is_some_and(|key| key.verify(&message.0, ticket))
+        self.membership.load_vote_key(producer).is_some_and(|key| key.verify(&message.0, ticket))
     }
 
     fn get_max_key_change_height(&self) -> Height {

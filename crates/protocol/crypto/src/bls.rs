@@ -121,11 +121,23 @@ impl VerifyingKey {
         decompress_g2(public_key).map(Self)
     }
 
-    /// Sums keys that each passed a proof of possession. A key in `keys_by_bit[i]` counts `2^i`
-    /// times.
-    pub fn sum_with_multiplicities(keys_by_bit: &[Vec<&Self>]) -> Self {
-        let sums = keys_by_bit.iter().rev().map(|keys| sum_g2(keys.iter().map(|key| &key.0)));
-        Self(sums.reduce(|total, sum| total + total + sum).unwrap_or_else(|| sum_g2([])).into())
+    /// Returns the sum of no keys, under which no signature is valid.
+    pub fn create_empty_sum() -> Self {
+        Self(G2Affine::identity())
+    }
+
+    /// Adds sums of keys that each passed a proof of possession. Sum `i` counts `2^i` times.
+    pub fn sum_with_multiplicities(sums_by_bit: &[Self]) -> Self {
+        let add_sum = |total: G2Projective, sum: &Self| total.double() + sum.0;
+        Self(sums_by_bit.iter().rfold(G2Projective::identity(), add_sum).into())
+    }
+
+    /// Updates a sum of keys that each passed a proof of possession.
+    #[must_use]
+    pub fn add_and_subtract(&self, added: &[&Self], subtracted: &[&Self]) -> Self {
+        let [added, subtracted] =
+            [added, subtracted].map(|keys| sum_g2(keys.iter().map(|key| &key.0)));
+        Self((added - subtracted + self.0).into())
     }
 
     /// Returns the compressed form.

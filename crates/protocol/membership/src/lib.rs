@@ -22,6 +22,7 @@ mod hashed;
 mod identity;
 mod key_log;
 mod key_setup;
+mod key_sum_cache;
 pub mod local_ceremony;
 mod membership;
 mod pacing;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoded_size::EncodedSize;
 use crate::hashed::Hashed;
+use crate::key_sum_cache::KeySumCache;
 use crate::table::Table;
 
 /// A validator's samples and income.
@@ -76,6 +77,8 @@ pub(crate) struct Participation {
     pub income: IncomeTotals,
     /// The candidates of the last executed height and of the next.
     pub role_candidates: [RoleCandidates; 2],
+    #[serde(skip)]
+    pub key_sums: KeySumCache,
 }
 
 impl Participation {
@@ -114,6 +117,7 @@ impl Participation {
             counted_sample_count,
             income,
             role_candidates,
+            key_sums: _,
         } = self;
         let part_hashes = (
             [last_vote_heights.get_root(), income_records.get_root()],
@@ -146,6 +150,7 @@ impl EncodedSize for Participation {
             counted_sample_count,
             income,
             role_candidates,
+            key_sums: _,
         } = self;
         let samples = (quorum_sample_heights, last_counted_sample, counted_sample_count);
         last_vote_heights.count_encoded_bytes()

@@ -40,14 +40,14 @@ impl BlockExecution<'_> {
         let mut sample = participation.sample.take().expect("the certificate is useful");
         sample.progress.certifiers.retain(|certifier| certifier.validator != sender);
 
-        let list_keys = |positions: &Bitmap| -> Option<Vec<_>> {
+        let sum_keys = |positions: &Bitmap| {
             let ids = positions.iter_positions().map(|position| sample.validator_set[position]);
-            ids.map(|id| registry.load_vote_key(id)).collect()
+            participation.key_sums.sum_keys(registry, ids.collect())
         };
-        let keys: Option<Vec<_>> = certificate.multiplicity_bits.iter().map(list_keys).collect();
+        let sums: Option<Vec<_>> = certificate.multiplicity_bits.iter().map(sum_keys).collect();
         let message = certificate.vote.compute_message(&self.chain_id);
-        let is_valid = keys.is_some_and(|keys| {
-            let key_sum = VerifyingKey::sum_with_multiplicities(&keys);
+        let is_valid = sums.is_some_and(|sums| {
+            let key_sum = VerifyingKey::sum_with_multiplicities(&sums);
             key_sum.verify_vote(scheme, &message.0, &certificate.signature)
         });
         if is_valid {
