@@ -13,7 +13,8 @@ version = 1
 rate = 10
 phases = [
     { name = "light", duration = "20s" },
-    { name = "heavy", duration = "20s" },
+    { name = "heavy", duration = "10s" },
+    { name = "backlog", duration = "10s" },
     { name = "killed", duration = "10s", action = { kill = { fraction = 0.25 } } },
     { name = "still-killed", duration = "10s" },
 ]
@@ -133,8 +134,13 @@ fn fits_the_cpu_time_of_the_fault_free_phases() {
             let applied_count = if index < 20 { 500 } else { 2000 };
             load.block_usages.push(BlockUsage { applied_count, ..usage });
         }
+        for transaction in &mut load.transactions {
+            let is_in_backlog = (30_000..40_000).contains(&(transaction.scheduled_ms - START_MS));
+            transaction.receipt.as_mut().unwrap().latency_ms =
+                if is_in_backlog { 2100 } else { 1000 };
+        }
     }
-    let running_ms = [50, 80, 500, 500];
+    let running_ms = [50, 80, 500, 500, 500];
     set_phase_times(&mut run, |index| {
         running_ms.map(|ms| create_phase_time(index, &[], ms)).into()
     });

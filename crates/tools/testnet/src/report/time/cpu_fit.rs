@@ -11,6 +11,9 @@ use crate::report::phase::PhaseReport;
 const MAX_GAP_ROUND_COUNT: u64 = 3;
 /// The same limit for short rounds, which a healthy height can exceed several times over.
 const MIN_STALL_MS: u64 = 5000;
+/// A phase whose median latency is this many times another's has a backlog, whose work is not in
+/// its receipts.
+const MAX_LATENCY_RATIO: u64 = 2;
 /// The phases' transactions for each height must differ by this factor, or noise decides the fit.
 const MIN_LOAD_RATIO: f64 = 1.5;
 
@@ -26,7 +29,7 @@ pub struct CpuFit {
 }
 
 impl CpuFit {
-    /// Fits the phases that have no step, fault, flood or stall.
+    /// Fits the phases that have no step, fault, flood, stall or backlog.
     pub(super) fn fit_run(
         plan: &Plan,
         configuration: &Configuration,
@@ -40,11 +43,14 @@ impl CpuFit {
             let time = &times[index];
             let is_selected = is_fault_free(phase, &conditions[index])
                 && reports[index].period.longest_gap_ms? <= max_gap_ms
+                && (time.latency_ms.p50.is_some() || reports[index].period.counts.offered == 0)
                 && time.heights_per_second > 0.0;
             let point = (time, time.all_threads?.running_ms, phase.get_duration().as_secs_f64());
             is_selected.then_some(point)
         };
-        let points: Vec<_> = plan.phases.iter().enumerate().filter_map(select_phase).collect();
+        let mut points: Vec<_> = plan.phases.iter().enumerate().filter_map(select_phase).collect();
+        let min_latency_ms = points.iter().filter_map(|(time, ..)| time.latency_ms.p50).min()?;
+        points.retain(|(time, ..)| time.latency_ms.p50 <= Some(MAX_LATENCY_RATIO * min_latency_ms));
         let loads =
             points.iter().map(|(time, ..)| time.transactions_per_second / time.heights_per_second);
         if loads.clone().reduce(f64::max)? <= MIN_LOAD_RATIO * loads.reduce(f64::min)? {

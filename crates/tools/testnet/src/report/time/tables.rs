@@ -87,7 +87,7 @@ impl TimeReport {
                 fit.phases.join(", ")
             ),
             None => "The CPU time is not fitted, which takes two fault-free phases of different \
-                     rates without a stall."
+                     rates without a stall or a backlog."
                 .to_owned(),
         };
         let note = format!(
