@@ -4,6 +4,8 @@
 //! reference implementation. A batch uses `dervanta-edwards` on CPUs with AVX2, and a single check
 //! uses `commonware-cryptography-curve25519` on CPUs with AVX-512 IFMA.
 
+mod cache;
+mod challenge;
 #[cfg(target_arch = "x86_64")]
 mod vector_batch;
 
@@ -16,6 +18,8 @@ use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra as zebra;
 use zeroize::ZeroizeOnDrop;
 
+pub use self::cache::SignatureCache;
+use self::challenge::{Challenge, hash_challenges};
 use crate::{Ed25519PublicKey, Ed25519Signature};
 
 /// Fewer signatures take less time singly.
@@ -108,14 +112,20 @@ pub fn verify_signature(
 /// The check is randomized, and accepts an invalid batch with probability about `2^-128`.
 #[must_use]
 pub fn verify_batch(messages: &[SignedMessage<'_>]) -> bool {
+    verify_hashed_batch(messages, &hash_challenges(messages))
+}
+
+/// Performs [`verify_batch`] with the `challenges` of `messages`.
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, reason = "zebra hashes itself"))]
+fn verify_hashed_batch(messages: &[SignedMessage<'_>], challenges: &[Challenge]) -> bool {
     if messages.len() < MIN_BATCH_LENGTH {
         return messages.iter().all(SignedMessage::verify_single);
     }
     #[cfg(target_arch = "x86_64")]
     if let Some(instruction_set) = dervanta_edwards::InstructionSet::iter_available().next()
-        && !IS_REFERENCE_VERIFIER_SELECTED.load(Ordering::Relaxed)
+        && !is_reference_verifier_selected()
     {
-        return vector_batch::verify_batch(instruction_set, messages);
+        return vector_batch::verify_batch(instruction_set, messages, challenges);
     }
     verify_batch_with_zebra(messages)
 }
@@ -129,10 +139,12 @@ pub fn select_reference_verifier() {
 ///
 /// Each signature takes part in at most two batches and one single check.
 pub fn find_invalid(messages: &[SignedMessage<'_>]) -> Vec<usize> {
+    if verify_batch(messages) { Vec::new() } else { search_invalid(messages) }
+}
+
+/// Performs [`find_invalid`] on `messages` that have failed as a batch.
+fn search_invalid(messages: &[SignedMessage<'_>]) -> Vec<usize> {
     let mut invalid_indices = Vec::new();
-    if verify_batch(messages) {
-        return invalid_indices;
-    }
     // After a chunk with an invalid signature the next one is checked singly, because a batch is
     // wasted work when invalid signatures are dense.
     let mut is_batch_skipped = messages.len() <= SEARCH_CHUNK_LENGTH;
@@ -176,8 +188,12 @@ fn append_framed_message(namespace: &[u8], payload: &[u8], message: &mut Vec<u8>
     message.extend_from_slice(payload);
 }
 
+fn is_reference_verifier_selected() -> bool {
+    IS_REFERENCE_VERIFIER_SELECTED.load(Ordering::Relaxed)
+}
+
 fn is_commonware_selected() -> bool {
-    has_avx512_ifma() && !IS_REFERENCE_VERIFIER_SELECTED.load(Ordering::Relaxed)
+    has_avx512_ifma() && !is_reference_verifier_selected()
 }
 
 fn has_avx512_ifma() -> bool {

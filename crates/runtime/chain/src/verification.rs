@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use dervanta_context::find_admission;
-use dervanta_crypto::ed25519::{self, SignedMessage};
+use dervanta_crypto::ed25519::{self, SignatureCache, SignedMessage};
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash};
 use dervanta_lanes::EntryVerdict;
 use dervanta_membership::Rejection;
@@ -77,11 +77,17 @@ pub struct EntryVerifier {
     chain_id: ChainId,
     head: Arc<ChainHead>,
     order_secret: Hash,
+    cache: SignatureCache,
 }
 
 impl EntryVerifier {
     pub(crate) fn new(head: Arc<ChainHead>, order_secret: Hash) -> Self {
-        Self { chain_id: head.get_genesis().chain_id, head, order_secret }
+        Self {
+            chain_id: head.get_genesis().chain_id,
+            head,
+            order_secret,
+            cache: SignatureCache::default(),
+        }
     }
 
     /// Returns whether every entry is well formed, has signers that exist at the tip, and has valid
@@ -102,7 +108,9 @@ impl EntryVerifier {
     }
 
     fn verify_payloads(&self, batches: &[(&Batch, Height)]) -> bool {
-        verify_payloads(self.head.read_state(), batches)
+        verify_payloads(self.head.read_state(), batches, |messages| {
+            self.cache.verify_batch(messages)
+        })
     }
 
     /// Verifies a bond request, evidence or a late complaint, which can take milliseconds.
@@ -137,7 +145,8 @@ impl EntryVerifier {
             (Some((_, false)), Err(_)) => EntryVerdict::Forged,
             _ => EntryVerdict::Unusable,
         };
-        admissions.into_iter().zip(verify_entries(&signed_entries)).map(create_verdict).collect()
+        let ids = verify_entries(&signed_entries, |messages| self.cache.find_invalid(messages));
+        admissions.into_iter().zip(ids).map(create_verdict).collect()
     }
 
     /// Returns the IDs of the validator transactions in `block`, which get no receipts.
@@ -157,10 +166,15 @@ pub fn verify_block_entries(state: &dervanta_state::State, block: &Block) -> boo
     verify_payloads(
         Arc::new(state.clone().into()),
         &Vec::from_iter(lane_batches.chain(own_batches)),
+        ed25519::verify_batch,
     )
 }
 
-fn verify_payloads(state: Arc<ChainState>, batches: &[(&Batch, Height)]) -> bool {
+fn verify_payloads(
+    state: Arc<ChainState>,
+    batches: &[(&Batch, Height)],
+    verify_batch: impl Fn(&[SignedMessage<'_>]) -> bool + Send + Sync,
+) -> bool {
     let entry_lists =
         Vec::from_iter(batches.iter().map(|(batch, _)| Vec::from_iter(batch.iter_entries())));
     let mut signed_entries = Vec::new();
@@ -179,7 +193,7 @@ fn verify_payloads(state: Arc<ChainState>, batches: &[(&Batch, Height)]) -> bool
     let chunk_length = messages.len().div_ceil(rayon::current_num_threads());
     messages
         .par_chunks(chunk_length.clamp(VERIFICATION_CHUNK_LENGTH, MAX_CHUNK_LENGTH))
-        .all(ed25519::verify_batch)
+        .all(verify_batch)
 }
 
 /// Returns `None` for each entry that is malformed or has a signer that does not exist in `state`.
@@ -207,11 +221,18 @@ pub(super) enum SignerError {
 type VerifiedId = Result<TransactionId, SignerError>;
 
 /// Returns the ID of each entry that is present and has valid signatures.
-pub(super) fn verify_entries(entries: &[Option<SignedEntry<'_>>]) -> Vec<VerifiedId> {
-    entries.par_chunks(VERIFICATION_CHUNK_LENGTH).flat_map_iter(verify_chunk).collect()
+pub(super) fn verify_entries(
+    entries: &[Option<SignedEntry<'_>>],
+    find_invalid: impl Fn(&[SignedMessage<'_>]) -> Vec<usize> + Sync,
+) -> Vec<VerifiedId> {
+    let chunks = entries.par_chunks(VERIFICATION_CHUNK_LENGTH);
+    chunks.flat_map_iter(|entries| verify_chunk(entries, &find_invalid)).collect()
 }
 
-fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<VerifiedId> {
+fn verify_chunk(
+    entries: &[Option<SignedEntry<'_>>],
+    find_invalid: impl Fn(&[SignedMessage<'_>]) -> Vec<usize>,
+) -> Vec<VerifiedId> {
     let (mut ids, mut signers, mut messages) = (Vec::new(), Vec::new(), Vec::new());
     for (entry_index, entry) in entries.iter().enumerate() {
         ids.push(entry.as_ref().map(|entry| entry.id).ok_or(SignerError::Unresolved));
@@ -221,7 +242,7 @@ fn verify_chunk(entries: &[Option<SignedEntry<'_>>]) -> Vec<VerifiedId> {
             messages.push(message);
         }
     }
-    for message_index in ed25519::find_invalid(&messages) {
+    for message_index in find_invalid(&messages) {
         let (entry_index, signer_index) = signers[message_index];
         ids[entry_index] = Err(SignerError::InvalidSignature { signer_index });
     }

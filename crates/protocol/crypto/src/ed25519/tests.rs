@@ -45,7 +45,8 @@ fn assert_batch_verdict(messages: &[SignedMessage<'_>], expected: bool) {
     assert_eq!(verify_batch_with_zebra(messages), expected, "{messages:?}");
     #[cfg(target_arch = "x86_64")]
     for set in dervanta_edwards::InstructionSet::iter_available() {
-        assert_eq!(vector_batch::verify_batch(set, messages), expected, "{set:?} {messages:?}");
+        let is_valid = vector_batch::verify_batch(set, messages, &hash_challenges(messages));
+        assert_eq!(is_valid, expected, "{set:?} {messages:?}");
     }
 }
 
@@ -167,6 +168,7 @@ fn frames_namespaces_of_every_varint_length() {
 #[test]
 fn finds_exactly_the_invalid_indices() {
     assert!(verify_batch(&[]));
+    let cache = SignatureCache::default();
     let valid_entries: Vec<_> = (0..=u8::MAX).map(create_entry).collect();
     for expected in [vec![], vec![0], vec![255], vec![63, 64, 200], (0..256).collect()] {
         let mut entries = valid_entries.clone();
@@ -174,6 +176,7 @@ fn finds_exactly_the_invalid_indices() {
         let messages: Vec<_> = entries.iter().map(build_message).collect();
         assert_eq!(verify_batch(&messages), expected.is_empty());
         assert_eq!(find_invalid(&messages), expected);
+        assert_eq!(cache.find_invalid(&messages), expected);
     }
 }
 

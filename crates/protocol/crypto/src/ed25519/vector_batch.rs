@@ -1,44 +1,40 @@
 //! The batch equation of ZIP-215: `8 (sum(z R) + sum(z h A) - sum(z s) B) = 0`, with a secret random
 //! coefficient `z` for each signature `(R, s)` of a key `A` with the challenge `h`.
 
-use commonware_cryptography::{Hasher, Sha512};
-use commonware_parallel::Sequential;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use dervanta_edwards::scalar::{ProductSum, is_canonical, multiply_digest};
 use dervanta_edwards::{InstructionSet, Term, Window};
 use rand::RngExt;
 
-use super::{SignedMessage, append_framed_message};
+use super::SignedMessage;
+use super::challenge::{Challenge, split_signature};
 
-/// Number of challenges that are hashed in one call.
-const HASH_CHUNK_LENGTH: usize = 64;
-
-/// Performs [`super::verify_batch`].
+/// Performs [`super::verify_hashed_batch`].
 pub(super) fn verify_batch(
     instruction_set: InstructionSet,
     messages: &[SignedMessage<'_>],
+    challenges: &[Challenge],
 ) -> bool {
     let (window, mut rng) = (Window::for_term_count(messages.len()), rand::rng());
     // The sums of `|z| s` for positive and for negative coefficients.
     let mut response_sums: [ProductSum; 2] = Default::default();
-    let (mut terms, mut buffer) = (Vec::with_capacity(messages.len() + 1), Vec::new());
-    for messages in messages.chunks(HASH_CHUNK_LENGTH) {
-        for (message, digest) in messages.iter().zip(hash_challenges(messages, &mut buffer)) {
-            let [nonce_point, response] = split_signature(message);
-            if !is_canonical(&response) {
-                return false;
-            }
-            let biased_coefficient: u128 = rng.random();
-            let magnitude = biased_coefficient.abs_diff(window.get_bias());
-            let is_negative = biased_coefficient < window.get_bias();
-            response_sums[usize::from(is_negative)].add_product(&response, magnitude);
-            // The top bit of an encoding negates the point, and does not affect its validity.
-            let mut public_key = message.public_key.0;
-            public_key[31] ^= u8::from(is_negative) << 7;
-            let key_scalar = multiply_digest(&digest, magnitude);
-            terms.push(Term { nonce_point, biased_coefficient, public_key, key_scalar });
+    let mut terms = Vec::with_capacity(messages.len() + 1);
+    assert_eq!(messages.len(), challenges.len(), "each message needs its challenge");
+    for (message, challenge) in messages.iter().zip(challenges) {
+        let [nonce_point, response] = split_signature(message);
+        if !is_canonical(&response) {
+            return false;
         }
+        let biased_coefficient: u128 = rng.random();
+        let magnitude = biased_coefficient.abs_diff(window.get_bias());
+        let is_negative = biased_coefficient < window.get_bias();
+        response_sums[usize::from(is_negative)].add_product(&response, magnitude);
+        // The top bit of an encoding negates the point, and does not affect its validity.
+        let mut public_key = message.public_key.0;
+        public_key[31] ^= u8::from(is_negative) << 7;
+        let key_scalar = multiply_digest(challenge, magnitude);
+        terms.push(Term { nonce_point, biased_coefficient, public_key, key_scalar });
     }
     let [positive_sum, negative_sum] =
         response_sums.map(|sum| Scalar::from_bytes_mod_order_wide(&sum.to_bytes()));
@@ -50,27 +46,4 @@ pub(super) fn verify_batch(
         key_scalar: (negative_sum - positive_sum).to_bytes(),
     });
     instruction_set.has_small_order_sum(&terms, window)
-}
-
-/// Returns the encodings of `R` and `s`.
-fn split_signature(message: &SignedMessage<'_>) -> [[u8; 32]; 2] {
-    let (halves, _) = message.signature.0.as_chunks();
-    [halves[0], halves[1]]
-}
-
-/// Returns `SHA-512(R || A || signed bytes)` for each of `messages`.
-fn hash_challenges(
-    messages: &[SignedMessage<'_>],
-    buffer: &mut Vec<u8>,
-) -> impl Iterator<Item = [u8; 64]> + use<> {
-    buffer.clear();
-    let ranges = Vec::from_iter(messages.iter().map(|message| {
-        let start = buffer.len();
-        buffer.extend_from_slice(&split_signature(message)[0]);
-        buffer.extend_from_slice(&message.public_key.0);
-        append_framed_message(message.namespace, message.payload, buffer);
-        start..buffer.len()
-    }));
-    let inputs = Vec::from_iter(ranges.into_iter().map(|range| &buffer[range]));
-    Sha512::hash_many(&inputs, &Sequential).into_iter().map(|digest| digest.0)
 }

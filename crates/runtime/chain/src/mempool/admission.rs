@@ -1,6 +1,7 @@
 //! Admission of the transactions that clients submit.
 
 use dervanta_api::ReadResult;
+use dervanta_crypto::ed25519::find_invalid;
 use dervanta_ledger::{Charge, Refusal};
 use dervanta_types::api::*;
 use dervanta_types::*;
@@ -59,7 +60,8 @@ impl Mempool {
         let signed_entries = resolve_signers(&signer_state, &entries);
         let key_height = signer_state.tip.height;
         drop(signer_state);
-        let verified_ids = self.verification_pool.install(|| verify_entries(&signed_entries));
+        let verified_ids =
+            self.verification_pool.install(|| verify_entries(&signed_entries, find_invalid));
 
         let obstacle = self.find_purchase_obstacle();
         let mut new_transactions = Vec::new();
