@@ -46,6 +46,12 @@ impl AccountLayout {
         }
     }
 
+    pub fn prefetch_key(&self, index: usize) {
+        if let Some(keys) = self.key_chunks.get(index / KEYS_PER_CHUNK) {
+            prefetch_value(&keys[index % KEYS_PER_CHUNK]);
+        }
+    }
+
     fn get_initial_key(&self, index: usize) -> Ed25519PublicKey {
         self.key_chunks[index / KEYS_PER_CHUNK][index % KEYS_PER_CHUNK]
     }

@@ -136,6 +136,11 @@ impl Ledger {
         Some(self.accounts.get_layout().get_keys(id).0)
     }
 
+    /// Starts to load what [`Self::get_public_key`] reads into the processor's cache.
+    pub fn prefetch_public_key(&self, id: AccountId) {
+        self.accounts.get_layout().prefetch_key(id.to_index());
+    }
+
     /// Returns the key history of the account `id`, if that exists.
     pub fn get_key_history(&self, id: AccountId) -> Option<KeyHistory> {
         self.accounts.check_existence(id).ok()?;

@@ -175,9 +175,15 @@ fn verify_payloads(
     batches: &[(&Batch, Height)],
     verify_batch: impl Fn(&[SignedMessage<'_>]) -> bool + Send + Sync,
 ) -> bool {
-    let entry_lists =
-        Vec::from_iter(batches.iter().map(|(batch, _)| Vec::from_iter(batch.iter_entries())));
-    let mut signed_entries = Vec::new();
+    let prefetch_key = |entry: &Entry| {
+        if let Entry::Account(transaction) = entry {
+            state.ledger.prefetch_public_key(transaction.body.sender);
+        }
+    };
+    let entry_lists = Vec::from_iter(
+        batches.iter().map(|(batch, _)| Vec::from_iter(batch.iter_entries().inspect(prefetch_key))),
+    );
+    let mut signed_entries = Vec::with_capacity(entry_lists.iter().map(Vec::len).sum());
     for (&(batch, check_height), entries) in batches.iter().zip(&entry_lists) {
         for (&id, entry) in batch.get_entry_ids(&state.chain_id).iter().zip(entries) {
             match SignedEntry::resolve_keys(&state, id, entry) {
@@ -189,7 +195,8 @@ fn verify_payloads(
         }
     }
     drop(state);
-    let messages = Vec::from_iter(signed_entries.iter().flat_map(SignedEntry::iter_messages));
+    let mut messages = Vec::with_capacity(signed_entries.len());
+    signed_entries.iter().for_each(|entry| messages.extend(entry.iter_messages()));
     let chunk_length = messages.len().div_ceil(rayon::current_num_threads());
     messages
         .par_chunks(chunk_length.clamp(VERIFICATION_CHUNK_LENGTH, MAX_CHUNK_LENGTH))
