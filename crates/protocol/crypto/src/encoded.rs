@@ -11,7 +11,11 @@ pub struct ParseBytesError {
     cause: String,
 }
 
-/// Serde adapter for `[u8; N]`: lowercase hex in text formats, raw bytes in binary formats.
+/// Serde adapter for `[u8; N]`: lowercase hex in text formats, raw bytes in postcard.
+///
+/// Serde has no byte array without a length, and a tuple of bytes takes a call and a bounds check for
+/// each. Postcard stores an `f64` as its eight bytes, so the array passes through serde as those. No
+/// arithmetic touches them, which preserves every bit pattern.
 pub mod serde_array {
     use std::fmt;
 
@@ -44,8 +48,10 @@ pub mod serde_array {
         if serializer.is_human_readable() {
             return serializer.serialize_str(&format_hex(bytes));
         }
-        let mut tuple = serializer.serialize_tuple(N)?;
-        bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        let (words, last_bytes) = bytes.as_chunks();
+        let mut tuple = serializer.serialize_tuple(count_elements(N))?;
+        words.iter().try_for_each(|&word| tuple.serialize_element(&f64::from_le_bytes(word)))?;
+        last_bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
         tuple.end()
     }
 
@@ -56,8 +62,13 @@ pub mod serde_array {
         if deserializer.is_human_readable() {
             deserializer.deserialize_str(ArrayVisitor)
         } else {
-            deserializer.deserialize_tuple(N, ArrayVisitor)
+            deserializer.deserialize_tuple(count_elements(N), ArrayVisitor)
         }
+    }
+
+    /// Returns the number of words and last bytes in an array of `length`.
+    const fn count_elements(length: usize) -> usize {
+        length / size_of::<f64>() + length % size_of::<f64>()
     }
 
     struct ArrayVisitor<const N: usize>;
@@ -75,9 +86,13 @@ pub mod serde_array {
 
         fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Self::Value, A::Error> {
             let mut bytes = [0; N];
-            for (index, byte) in bytes.iter_mut().enumerate() {
-                *byte =
-                    sequence.next_element()?.ok_or_else(|| Error::invalid_length(index, &self))?;
+            let (words, last_bytes) = bytes.as_chunks_mut();
+            let create_error = || Error::custom(format_args!("expected {N} bytes"));
+            for word in words {
+                *word = sequence.next_element::<f64>()?.ok_or_else(create_error)?.to_le_bytes();
+            }
+            for byte in last_bytes {
+                *byte = sequence.next_element()?.ok_or_else(create_error)?;
             }
             Ok(bytes)
         }

@@ -24,6 +24,20 @@ fn encodes_as_hex_in_text_and_raw_bytes_in_binary() {
     assert_eq!(postcard::from_bytes(&hash.0), Ok(hash));
 }
 
+/// The words are NaNs of both kinds and signs, an infinity, a negative zero and a subnormal number.
+#[test]
+fn preserves_every_bit_of_words_that_are_special_as_floats() {
+    #[derive(Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+    struct Array(#[serde(with = "dervanta_crypto::serde_array")] [u8; 19]);
+
+    for word in [0x7ff0 << 48 | 1, 0xfff4 << 48, u64::MAX, 0x7ff0 << 48, 1 << 63, 1] {
+        let array = Array(std::array::from_fn(|index| word.to_le_bytes()[index % 8]));
+        assert_eq!(postcard::to_stdvec(&array).unwrap(), array.0);
+        assert!(postcard::from_bytes::<Array>(&array.0[..18]).is_err());
+        assert_eq!(postcard::from_bytes(&array.0), Ok(array));
+    }
+}
+
 #[test]
 fn rejects_incorrect_length_or_digits() {
     for text in ["ab".repeat(31), "ab".repeat(33), "zz".repeat(32), "é".repeat(32)] {

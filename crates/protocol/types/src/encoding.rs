@@ -77,7 +77,7 @@ pub fn append_varint(value: u64, buffer: &mut Vec<u8>) {
     buffer.truncate(end);
 }
 
-/// Postcard's own appending output calls `memmove` for each byte of a hash or a signature.
+/// Postcard's own appending output calls `memmove` for each byte and each varint.
 struct Appender<'a>(&'a mut Vec<u8>);
 
 impl Flavor for Appender<'_> {
@@ -92,7 +92,9 @@ impl Flavor for Appender<'_> {
     #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         // A varint has at most 10 bytes, and a loop copies those faster than a call does.
-        if bytes.len() <= 10 {
+        if let Ok(word) = <&[u8; 8]>::try_from(bytes) {
+            self.0.extend_from_slice(word);
+        } else if bytes.len() <= 10 {
             bytes.iter().for_each(|&byte| self.0.push(byte));
         } else {
             self.0.extend_from_slice(bytes);
