@@ -9,6 +9,12 @@ use std::sync::Arc;
 use super::node::{Children, Subtrees};
 use crate::prefetch::prefetch_shared_value;
 
+/// Number of candidates from which an update infers that a state holds all of them.
+const SAMPLE_LENGTH: usize = 4;
+
+/// Nodes with the index of their first leaf, ascending.
+type Positions<T> = VecDeque<(u64, Arc<T>)>;
+
 /// The reusable nodes of one tree and its clones.
 #[derive(Default)]
 pub(crate) struct TreePool<A> {
@@ -16,6 +22,24 @@ pub(crate) struct TreePool<A> {
     pub(super) leaves: NodePool<Children<A>>,
     /// Nodes of level 2.
     pub(super) branches: PositionPool<Children<Subtrees<A>>>,
+    /// The candidates of both levels that a state still held at the start of the last update.
+    postponed_candidates: (Vec<Arc<Children<A>>>, Positions<Children<Subtrees<A>>>),
+}
+
+impl<A> TreePool<A> {
+    /// Selects the candidates of the update that starts. Readers keep the parent of the tip until the
+    /// tip has its certificate, and the nodes of the block before are free meanwhile.
+    pub(super) fn start_update(&mut self) {
+        let is_held = |(_, node): &(u64, Arc<_>)| Arc::strong_count(node) > 1;
+        let mut sample = self.branches.candidates.iter().take(SAMPLE_LENGTH).peekable();
+        if sample.peek().is_some() && sample.all(is_held) {
+            let (leaves, branches) = &mut self.postponed_candidates;
+            std::mem::swap(leaves, &mut self.leaves.candidates);
+            std::mem::swap(branches, &mut self.branches.candidates);
+        } else {
+            self.postponed_candidates = Default::default();
+        }
+    }
 }
 
 /// Replaces `node` with a copy, in `candidate` if no state refers to that. Returns the original.
@@ -63,9 +87,8 @@ impl<T: Clone> NodePool<T> {
 /// A [`NodePool`] that prefers the previous version of the same node. Most of its children are
 /// unchanged, so the copy does not touch their reference counts.
 pub(super) struct PositionPool<T> {
-    /// Nodes with the index of their first leaf, ascending.
-    candidates: VecDeque<(u64, Arc<T>)>,
-    replaced_nodes: VecDeque<(u64, Arc<T>)>,
+    candidates: Positions<T>,
+    replaced_nodes: Positions<T>,
     /// Candidates whose position the update has passed.
     unmatched_candidates: Vec<Arc<T>>,
 }

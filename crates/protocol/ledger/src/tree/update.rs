@@ -72,6 +72,7 @@ impl<A: LeafArray> Node<A> {
         pool: &mut TreePool<A>,
         mut edit_batch: impl FnMut(&[u64], &mut LeafCursor<A>) -> Vec<Hash>,
     ) -> Hash {
+        pool.start_update();
         let mut upper_levels = Vec::new();
         let remaining_nodes =
             self.copy_branches(changes, &mut pool.branches, &mut upper_levels).into_iter();
