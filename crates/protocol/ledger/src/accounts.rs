@@ -15,15 +15,23 @@ use crate::prefetch::prefetch_value;
 use crate::table::{Layout, Table};
 use crate::tree::FANOUT;
 
-const KEYS_PER_CHUNK: usize = 2048;
+/// A multiple of the length of a leaf. With its reference counts, a chunk takes just under 64 KiB.
+const KEYS_PER_CHUNK: usize = 2040;
 
 type Balances = [Amount; Account::RECORDS_PER_LEAF];
+/// The list is shared too, since a copy of it touches the reference count of every chunk.
+type KeyChunks = Arc<Vec<Arc<[Ed25519PublicKey]>>>;
+
+/// Returns the chunk with the key at `index` for modification.
+fn edit_chunk(chunks: &mut KeyChunks, index: usize) -> &mut [Ed25519PublicKey] {
+    Arc::make_mut(&mut Arc::make_mut(chunks)[index / KEYS_PER_CHUNK])
+}
 
 /// Keys are stored apart from the leaves, so that a change of a balance copies none.
 #[derive(Clone, Default)]
 pub(crate) struct AccountLayout {
     /// Keys beyond the last account are left by a discarded write set, and are overwritten.
-    key_chunks: Vec<Arc<[Ed25519PublicKey]>>,
+    key_chunks: KeyChunks,
     /// These override `key_chunks`, in which a change would copy 64 KiB.
     pub key_records: KeyRecords,
 }
@@ -41,7 +49,7 @@ impl AccountLayout {
     pub fn reserve_keys(&mut self, account_count: usize) {
         let chunk_count = account_count.div_ceil(KEYS_PER_CHUNK);
         if self.key_chunks.len() < chunk_count {
-            self.key_chunks
+            Arc::make_mut(&mut self.key_chunks)
                 .resize(chunk_count, vec![Ed25519PublicKey([0; 32]); KEYS_PER_CHUNK].into());
         }
     }
@@ -65,10 +73,9 @@ impl Layout for AccountLayout {
     const MAX_ROW_COUNT: u64 = u32::MAX as u64;
 
     fn create_row(&mut self, index: u64, account: Account) -> Amount {
-        let (chunk_index, offset) =
-            (index as usize / KEYS_PER_CHUNK, index as usize % KEYS_PER_CHUNK);
         self.reserve_keys(index as usize + 1);
-        Arc::make_mut(&mut self.key_chunks[chunk_index])[offset] = account.public_key;
+        edit_chunk(&mut self.key_chunks, index as usize)[index as usize % KEYS_PER_CHUNK] =
+            account.public_key;
         if let Account { public_key, key_change: Some(change), .. } = account {
             self.key_records.set_record(AccountId(index as u32), KeyRecord { public_key, change });
         }
@@ -122,7 +129,7 @@ impl Layout for AccountLayout {
         let (start, state_bytes) =
             (indices.start as usize, ACCOUNT_STATE_BYTES * (indices.end - indices.start));
         self.reserve_keys(indices.end as usize);
-        let keys = Arc::make_mut(&mut self.key_chunks[start / KEYS_PER_CHUNK]);
+        let keys = edit_chunk(&mut self.key_chunks, start);
         for (index, balance) in indices.zip(&mut leaves[child]) {
             let public_key = Ed25519PublicKey(reader.read_array()?);
             keys[index as usize % KEYS_PER_CHUNK] = public_key;
