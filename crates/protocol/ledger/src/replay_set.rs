@@ -157,7 +157,15 @@ pub(crate) struct ReplaySet {
     buckets: Tree<[Bucket; FANOUT]>,
     id_count: u64,
     /// IDs of the block that is executing.
-    pending_ids: BTreeMap<Height, StackMap<IdKey, ()>>,
+    pending_ids: BTreeMap<Height, PendingIds>,
+}
+
+/// The uncommitted IDs with one expiry.
+#[derive(Clone)]
+struct PendingIds {
+    ids: StackMap<IdKey, ()>,
+    /// A copy of the committed bucket, which takes twelve dependent loads to find in the tree.
+    bucket: Bucket,
 }
 
 impl Default for ReplaySet {
@@ -218,13 +226,22 @@ impl ReplaySet {
     }
 
     pub fn get_bucket(&self, expiry: Height) -> BucketView<'_> {
-        let runs = self.buckets.get_leaf(expiry.0).map_or(&[][..], |bucket| &bucket.runs);
-        BucketView { runs, pending_ids: self.pending_ids.get(&expiry) }
+        let pending = self.pending_ids.get(&expiry);
+        let bucket =
+            pending.map(|pending| &pending.bucket).or_else(|| self.buckets.get_leaf(expiry.0));
+        BucketView {
+            runs: bucket.map_or(&[], |bucket| &bucket.runs),
+            pending_ids: pending.map(|pending| &pending.ids),
+        }
     }
 
     /// Inserts an `id` that is not in the set.
     pub fn insert_id(&mut self, id: TransactionId, expiry: Height) {
-        self.pending_ids.entry(expiry).or_default().push_entry(get_id_key(&id.0), ());
+        let pending = self.pending_ids.entry(expiry).or_insert_with(|| PendingIds {
+            ids: StackMap::default(),
+            bucket: self.buckets.get_leaf(expiry.0).cloned().unwrap_or_default(),
+        });
+        pending.ids.push_entry(get_id_key(&id.0), ());
     }
 
     /// Commits the inserted IDs as included at `height`, or at their expiry if that is unknown,
@@ -233,7 +250,8 @@ impl ReplaySet {
         let mut pending_ids = std::mem::take(&mut self.pending_ids);
         let expiries: Vec<_> = pending_ids.keys().map(|expiry| expiry.0).collect();
         self.edit_buckets(&expiries, |bucket| {
-            let (expiry, ids) = pending_ids.pop_first().expect("each expiry has IDs");
+            let (expiry, PendingIds { ids, .. }) =
+                pending_ids.pop_first().expect("each expiry has IDs");
             let distance = (expiry.0 - height.unwrap_or(expiry).0) as u32;
             let ids = ids.into_entries();
             bucket.append_entries(
@@ -260,8 +278,9 @@ impl ReplaySet {
         });
     }
 
-    /// Applies `edit` to the bucket of each of the ascending `expiries`.
+    /// Applies `edit` to the bucket of each of the ascending `expiries`, while no ID is pending.
     pub fn edit_buckets(&mut self, expiries: &[u64], mut edit: impl FnMut(&mut Bucket)) {
+        debug_assert!(self.pending_ids.is_empty(), "pending_ids has copies of buckets");
         let updates = Vec::from_iter(expiries.iter().map(|&expiry| {
             let mut bucket = self.buckets.get_leaf(expiry).cloned().unwrap_or_default();
             self.id_count -= bucket.count_ids() as u64;
