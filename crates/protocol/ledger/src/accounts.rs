@@ -1,7 +1,6 @@
 //! The account table.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use dervanta_crypto::Ed25519PublicKey;
 use dervanta_types::encoding::{append_encoding, append_varint};
@@ -9,30 +8,21 @@ use dervanta_types::{
     ACCOUNT_STATE_BYTES, Account, AccountId, AccountKeyChange, Amount, Failure, Record,
 };
 
+use crate::key_list::KeyList;
 use crate::keys::{KeyRecord, KeyRecords};
 use crate::leaf_reader::{LeafReader, NONE_TAG};
 use crate::prefetch::prefetch_value;
 use crate::table::{Layout, Table};
 use crate::tree::FANOUT;
 
-/// A multiple of the length of a leaf. With its reference counts, a chunk takes just under 64 KiB.
-const KEYS_PER_CHUNK: usize = 2040;
-
 type Balances = [Amount; Account::RECORDS_PER_LEAF];
-/// The list is shared too, since a copy of it touches the reference count of every chunk.
-type KeyChunks = Arc<Vec<Arc<[Ed25519PublicKey]>>>;
-
-/// Returns the chunk with the key at `index` for modification.
-fn edit_chunk(chunks: &mut KeyChunks, index: usize) -> &mut [Ed25519PublicKey] {
-    Arc::make_mut(&mut Arc::make_mut(chunks)[index / KEYS_PER_CHUNK])
-}
 
 /// Keys are stored apart from the leaves, so that a change of a balance copies none.
 #[derive(Clone, Default)]
 pub(crate) struct AccountLayout {
     /// Keys beyond the last account are left by a discarded write set, and are overwritten.
-    key_chunks: KeyChunks,
-    /// These override `key_chunks`, in which a change would copy 64 KiB.
+    initial_keys: KeyList,
+    /// These override `initial_keys`, in which a change would copy 64 KiB.
     pub key_records: KeyRecords,
 }
 
@@ -41,27 +31,18 @@ impl AccountLayout {
     pub fn get_keys(&self, account: AccountId) -> (Ed25519PublicKey, Option<AccountKeyChange>) {
         match self.key_records.get_record(account) {
             Some(record) => (record.public_key, Some(record.change)),
-            None => (self.get_initial_key(account.to_index()), None),
+            None => (self.initial_keys.get_keys(account.to_index())[0], None),
         }
     }
 
-    /// Provides keys for `account_count` accounts. The new chunks share their memory until a write.
+    /// Provides keys for `account_count` accounts.
     pub fn reserve_keys(&mut self, account_count: usize) {
-        let chunk_count = account_count.div_ceil(KEYS_PER_CHUNK);
-        if self.key_chunks.len() < chunk_count {
-            Arc::make_mut(&mut self.key_chunks)
-                .resize(chunk_count, vec![Ed25519PublicKey([0; 32]); KEYS_PER_CHUNK].into());
-        }
+        self.initial_keys.reserve_keys(account_count);
     }
 
-    pub fn prefetch_key(&self, index: usize) {
-        if let Some(keys) = self.key_chunks.get(index / KEYS_PER_CHUNK) {
-            prefetch_value(&keys[index % KEYS_PER_CHUNK]);
-        }
-    }
-
-    fn get_initial_key(&self, index: usize) -> Ed25519PublicKey {
-        self.key_chunks[index / KEYS_PER_CHUNK][index % KEYS_PER_CHUNK]
+    /// Prefetches the initial key of an `account` that exists.
+    pub fn prefetch_key(&self, account: AccountId) {
+        prefetch_value(&self.initial_keys.get_keys(account.to_index())[0]);
     }
 }
 
@@ -73,9 +54,7 @@ impl Layout for AccountLayout {
     const MAX_ROW_COUNT: u64 = u32::MAX as u64;
 
     fn create_row(&mut self, index: u64, account: Account) -> Amount {
-        self.reserve_keys(index as usize + 1);
-        edit_chunk(&mut self.key_chunks, index as usize)[index as usize % KEYS_PER_CHUNK] =
-            account.public_key;
+        self.initial_keys.edit_keys(index as usize)[0] = account.public_key;
         if let Account { public_key, key_change: Some(change), .. } = account {
             self.key_records.set_record(AccountId(index as u32), KeyRecord { public_key, change });
         }
@@ -108,11 +87,12 @@ impl Layout for AccountLayout {
         let ids = AccountId(indices.start as u32)..AccountId(indices.end as u32);
         let next_record = self.key_records.get_records().get_next(&ids.start);
         let has_key_change = next_record.is_some_and(|(id, _)| ids.contains(id));
-        for (index, balance) in indices.zip(leaf) {
+        let initial_keys = self.initial_keys.get_keys(indices.start as usize);
+        for ((index, balance), initial_key) in indices.zip(leaf).zip(initial_keys) {
             if has_key_change {
                 self.encode_record(index, balance, buffer);
             } else {
-                buffer.extend_from_slice(&self.get_initial_key(index as usize).0);
+                buffer.extend_from_slice(&initial_key.0);
                 append_varint(balance.0, buffer);
                 buffer.push(NONE_TAG);
             }
@@ -126,13 +106,11 @@ impl Layout for AccountLayout {
         leaves: &mut Self::Leaves,
         child: usize,
     ) -> Option<u64> {
-        let (start, state_bytes) =
-            (indices.start as usize, ACCOUNT_STATE_BYTES * (indices.end - indices.start));
-        self.reserve_keys(indices.end as usize);
-        let keys = edit_chunk(&mut self.key_chunks, start);
-        for (index, balance) in indices.zip(&mut leaves[child]) {
+        let state_bytes = ACCOUNT_STATE_BYTES * (indices.end - indices.start);
+        let keys = self.initial_keys.edit_keys(indices.start as usize);
+        for ((index, balance), key) in indices.zip(&mut leaves[child]).zip(keys) {
             let public_key = Ed25519PublicKey(reader.read_array()?);
-            keys[index as usize % KEYS_PER_CHUNK] = public_key;
+            *key = public_key;
             *balance = Amount(reader.read_varint()?);
             if reader.read_array()? != [NONE_TAG] {
                 let record = KeyRecord { public_key, change: reader.read_value()? };
@@ -144,8 +122,7 @@ impl Layout for AccountLayout {
 
     fn prefetch_encoding(&self, leaf_index: u64) {
         let start = leaf_index as usize * Account::RECORDS_PER_LEAF;
-        let keys = &self.key_chunks[start / KEYS_PER_CHUNK][start % KEYS_PER_CHUNK..];
-        prefetch_value(&keys[..Account::RECORDS_PER_LEAF]);
+        prefetch_value(&self.initial_keys.get_keys(start)[..Account::RECORDS_PER_LEAF]);
     }
 }
 

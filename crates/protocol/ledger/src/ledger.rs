@@ -138,7 +138,9 @@ impl Ledger {
 
     /// Starts to load what [`Self::get_public_key`] reads into the processor's cache.
     pub fn prefetch_public_key(&self, id: AccountId) {
-        self.accounts.get_layout().prefetch_key(id.to_index());
+        if self.accounts.check_existence(id).is_ok() {
+            self.accounts.get_layout().prefetch_key(id);
+        }
     }
 
     /// Returns the key history of the account `id`, if that exists.

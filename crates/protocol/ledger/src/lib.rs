@@ -19,6 +19,7 @@ mod groups;
 mod invariants;
 mod item_operations;
 mod items;
+mod key_list;
 mod key_operations;
 mod keys;
 mod leaf_reader;

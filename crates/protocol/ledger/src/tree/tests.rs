@@ -107,6 +107,27 @@ fn reuse_of_nodes_changes_no_retained_version() {
 }
 
 #[test]
+fn reuses_nodes_while_a_reader_holds_the_state_before_the_parent() {
+    let mut tree = Tree::default();
+    set_values(&mut tree, (0..1_100).map(|index| (index, 1)));
+    let (mut pool, mut states, mut addresses) = (TreePool::default(), Vec::new(), Vec::new());
+    // A weak reference would prevent the reuse, so these allocations take any freed address.
+    let mut allocations = Vec::new();
+    for value in 2..8 {
+        states.insert(0, tree.clone());
+        states.truncate(2);
+        tree.edit_leaves(&[0], &mut pool, |_, cursor| {
+            cursor.seek_leaf(0).0[0] = value;
+            vec![hash_leaf(&[value])]
+        });
+        allocations.push(Children::<[u8; FANOUT]>::create_empty(0));
+        addresses.push(std::ptr::from_ref(tree.get_leaf(0).unwrap()));
+        assert_eq!(states[0].get_leaf(0), Some(&(value - 1)));
+    }
+    assert_eq!(addresses[..3], addresses[3..]);
+}
+
+#[test]
 fn versions_match_a_plain_tree_while_nodes_become_sparse_and_dense() {
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     let (mut tree, mut values, mut versions) = (Tree::default(), vec![1; 600], Vec::new());
