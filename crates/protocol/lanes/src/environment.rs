@@ -10,7 +10,7 @@ use dervanta_types::{ChainId, Height, LANE_BATCH_NAMESPACE, LaneBatchId, TermId,
 
 use crate::capacity::Capacity;
 use crate::fallback_relays::{FallbackRelays, ROTATED_RELAY_COUNT};
-use crate::limits::Limits;
+use crate::limits::{Limits, MAX_SMALL_SET_COUNT};
 use crate::{Action, ChainTip, Content, Message, TermTip};
 
 /// The part of the uplink that the data path uses, which leaves room for packet headers and votes.
@@ -61,6 +61,8 @@ pub(crate) struct Environment {
     pub parent_duration: Duration,
     /// Timestamp of the previous tip.
     pub parent_timestamp_ms: u64,
+    /// Smoothed interval between the timestamps of consecutive blocks.
+    block_interval: Duration,
     /// When the node got the ticket of each standby term.
     pub ticket_times: BTreeMap<TermId, Duration>,
     /// By epoch. It outlives the tip, since a ticket can arrive after its epoch has ended.
@@ -91,6 +93,7 @@ impl Environment {
             tip_time: Duration::ZERO,
             parent_duration: Duration::ZERO,
             parent_timestamp_ms: 0,
+            block_interval: Duration::ZERO,
             ticket_times: BTreeMap::new(),
             sampler: Sampler::new(seed),
             upload_bucket: TokenBucket::default(),
@@ -112,7 +115,30 @@ impl Environment {
         self.limits = Limits::new(&tip.parameters);
         self.parent_duration = self.get_time() - self.tip_time;
         self.parent_timestamp_ms = self.tip.timestamp_ms;
+        let interval =
+            Duration::from_millis(tip.timestamp_ms.saturating_sub(self.tip.timestamp_ms));
+        // One slow height must not move the expected times of the proposals after it.
+        let interval = interval.min(self.get_block_interval() + self.limits.delay / 2);
+        self.block_interval = (3 * self.get_block_interval() + interval) / 4;
         (self.tip, self.tip_time) = (tip, self.get_time());
+    }
+
+    /// Returns whether the validator set has over [`MAX_SMALL_SET_COUNT`] members.
+    pub fn is_large_set(&self) -> bool {
+        self.tip.topology.get_members().len() > MAX_SMALL_SET_COUNT
+    }
+
+    fn get_block_interval(&self) -> Duration {
+        let Limits { round_interval, slow_height_duration, .. } = self.limits;
+        self.block_interval.clamp(round_interval, slow_height_duration)
+    }
+
+    /// Returns the time until the next proposal, if blocks keep their recent interval. That proposal
+    /// can be of a later height than the tip's successor.
+    pub fn estimate_time_to_proposal(&self) -> Duration {
+        let interval_ms = (self.get_block_interval().as_millis() as u64).max(1);
+        let age_ms = self.clock.get_unix_ms().saturating_sub(self.tip.timestamp_ms);
+        Duration::from_millis(interval_ms - age_ms % interval_ms)
     }
 
     /// Returns whether the node got the ticket of the term `id` less than `max_age` ago, and the ticket

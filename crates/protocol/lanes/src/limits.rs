@@ -24,6 +24,9 @@ pub(crate) const MAX_WHOLE_BATCH_BYTES: u32 = 10_000;
 /// A complete proposal covers what a member verified this many network delays before the round's end.
 pub(crate) const INCLUSION_DELAY_COUNT: u32 = 3;
 
+/// A larger validator set is *large*: its lanes send fewer messages, since each reaches so many nodes.
+pub(crate) const MAX_SMALL_SET_COUNT: usize = 100;
+
 /// Shorter network delays would only add messages.
 const MIN_DELAY: Duration = Duration::from_millis(200);
 

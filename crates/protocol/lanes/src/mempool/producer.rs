@@ -15,10 +15,41 @@ use super::candidates::Candidates;
 use super::coverage::Coverage;
 use crate::dissemination::count_produced_copies;
 use crate::environment::{Environment, PUSH_FRACTION};
-use crate::limits::{MAX_WHOLE_BATCH_BYTES, WINDOW_BATCH_COUNT};
+use crate::limits::{Limits, MAX_WHOLE_BATCH_BYTES, WINDOW_BATCH_COUNT};
 
 /// A standby producer publishes for this many network delays after it has revealed its ticket.
 const STANDBY_DELAY_COUNT: u32 = 6;
+
+/// A producer waits for no further entries once it has this much, which still crosses regions whole.
+const COLLECTED_BYTES: usize = MAX_WHOLE_BATCH_BYTES as usize * 7 / 8;
+
+/// Returns the time for which a producer collects entries, of which it has `ready_bytes`. Each batch
+/// costs every node a message, and only the last before a proposal adds latency.
+fn poll_collection_interval(
+    env: &mut Environment,
+    ready_bytes: usize,
+    max_size_bytes: usize,
+) -> Duration {
+    let Limits { batch_interval, delay, idle_interval, .. } = env.limits;
+    if !env.is_large_set() {
+        let may_wait =
+            ready_bytes < COLLECTED_BYTES && env.get_time_to_round_end() > 4 * batch_interval;
+        return if may_wait { (batch_interval * 3 / 2).min(idle_interval) } else { batch_interval };
+    }
+    // The last batch that reaches the proposer leaves its producer within these times of the proposal.
+    let (min_lead_time, max_lead_time) = (delay / 5, delay * 3 / 5);
+    let lead_time = env.estimate_time_to_proposal();
+    let max_bytes = max_size_bytes.min(env.limits.compute_lane_bytes(batch_interval));
+    if ready_bytes >= COLLECTED_BYTES.min(max_bytes)
+        || (min_lead_time..=max_lead_time).contains(&lead_time)
+    {
+        return batch_interval;
+    }
+    if lead_time > max_lead_time {
+        env.clock.schedule_after(lead_time - max_lead_time);
+    }
+    max_lead_time.clamp(batch_interval, batch_interval * 5 / 2)
+}
 
 /// One term in progress.
 struct Lane {
@@ -72,8 +103,14 @@ impl Lane {
         };
     }
 
-    /// Returns whether the time for the next batch has come.
-    fn poll_interval(&self, env: &mut Environment, id: TermId, ready_bytes: usize) -> bool {
+    /// Returns whether the time for the next batch has come. The uplink allows it `max_size_bytes`.
+    fn poll_interval(
+        &self,
+        env: &mut Environment,
+        id: TermId,
+        ready_bytes: usize,
+        max_size_bytes: usize,
+    ) -> bool {
         let has_entries = ready_bytes > 0;
         if id.is_standby()
             && (!has_entries
@@ -87,14 +124,12 @@ impl Lane {
             return false;
         }
         let limits = env.limits;
-        // Each batch costs every node a message, and only the last before a proposal adds latency.
-        let may_wait = ready_bytes < MAX_WHOLE_BATCH_BYTES as usize * 7 / 8
-            && env.get_time_to_round_end() > 4 * limits.batch_interval;
-        let interval = match (has_entries && !is_paused, may_wait) {
-            _ if id.is_standby() => limits.batch_interval.max(limits.delay / 4),
-            (true, false) => limits.batch_interval,
-            (true, true) => (limits.batch_interval * 3 / 2).min(limits.idle_interval),
-            (false, _) => limits.idle_interval,
+        let interval = if id.is_standby() {
+            limits.batch_interval.max(limits.delay / 4)
+        } else if has_entries && !is_paused {
+            poll_collection_interval(env, ready_bytes, max_size_bytes)
+        } else {
+            limits.idle_interval
         };
         let rate_interval = limits.compute_lane_time(*self.pending_sizes.back().unwrap_or(&0));
         let interval = interval.max(rate_interval).max(self.upload_time);
@@ -126,10 +161,10 @@ impl Lane {
             }
         }
         let ready_bytes = candidates.sum_ready_bytes(env, self.credit_bytes > 0.0);
-        if !self.poll_interval(env, term.id, ready_bytes) {
+        let max_size_bytes = max_bytes_per_second * env.limits.batch_interval.as_secs_f64();
+        if !self.poll_interval(env, term.id, ready_bytes, max_size_bytes as usize) {
             return None;
         }
-        let max_size_bytes = max_bytes_per_second * env.limits.batch_interval.as_secs_f64();
         let (mut entries, mut size_bytes) = (Vec::new(), 0.0);
         // The lane's rate would turn a larger batch into a long wait for the next entries.
         let min_free_bytes =

@@ -367,9 +367,13 @@ impl Router {
     }
 
     fn get_latency(&self, env: &Environment) -> Duration {
-        // Only in a long round do producers and verifications wait for more entries.
-        let is_short = env.limits.round_interval <= env.limits.delay;
-        let min_latency = if is_short { env.limits.delay * 7 / 10 } else { env.limits.delay };
+        // Producers wait for more entries in a long round or a large set, and verifications in the first.
+        let min_latency = match (env.limits.round_interval <= env.limits.delay, env.is_large_set())
+        {
+            (true, false) => env.limits.delay * 7 / 10,
+            (true, true) => env.limits.delay * 17 / 20,
+            (false, _) => env.limits.delay,
+        };
         self.latency.clamp(min_latency, MAX_LATENCY_DELAY_COUNT * env.limits.delay)
     }
 }
