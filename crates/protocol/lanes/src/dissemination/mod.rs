@@ -84,6 +84,8 @@ pub(crate) struct Dissemination {
     pub verifier: Verifier,
     /// When the next periodic status is due.
     status_time: Duration,
+    /// When a batch last extended the main branch of a term.
+    announcement_time: Duration,
     /// Number of neighbours that get a status at the next poll.
     due_status_count: usize,
     reports: Vec<Report>,
@@ -105,6 +107,7 @@ impl Dissemination {
             deferred_responses: DeferredResponses::default(),
             verifier: Verifier::default(),
             status_time: Duration::ZERO,
+            announcement_time: Duration::ZERO,
             due_status_count: 0,
             reports: Vec::new(),
         }
@@ -232,6 +235,9 @@ impl Dissemination {
             if self.budget.charge_peer(env, peer, 0) {
                 self.send_message(env, &[peer], Content::BatchRequest(tip.term, sequence));
             }
+        }
+        if last_sequence < next_sequence {
+            return;
         }
         // The batch is probably on its way to a preferred peer too.
         let extra_delay =
@@ -366,6 +372,7 @@ impl Dissemination {
         let producer = self.logs[&term].term.producer;
         while let Some(batch) = self.logs.get_mut(&term).and_then(|log| log.announce_batch(env)) {
             self.reports.push(Report::Announced(batch.clone()));
+            self.announcement_time = env.get_time();
             let mut subscribers = self.subscribers.route_batch(env, &batch.header);
             if producer == env.tip.local_id {
                 self.send_to_regions(env, &batch, subscribers);
@@ -412,12 +419,19 @@ impl Dissemination {
     fn send_statuses(&mut self, env: &mut Environment) {
         // Early in a long round, a slower repair delays no block.
         let is_early = env.get_time_to_round_end() > (INCLUSION_DELAY_COUNT + 1) * env.limits.delay;
-        let interval = if is_early { env.limits.delay } else { STATUS_INTERVAL };
+        // Each push also carries tips, and a silent lane needs frequent polls for its defences.
+        let has_recent_batch = env.get_time() < self.announcement_time + env.limits.idle_interval;
+        let interval = match (is_early, env.is_large_set() && has_recent_batch) {
+            (true, _) => env.limits.delay,
+            (false, true) => env.limits.delay / 2,
+            (false, false) => STATUS_INTERVAL,
+        };
         let is_due = self.status_time <= env.get_time();
         if is_due {
             self.status_time = (self.status_time + interval).max(env.get_time() + interval / 2);
         }
-        env.clock.has_reached(self.status_time + STATUS_TIMER_SLACK);
+        let slack = if env.is_large_set() { interval * 2 / 5 } else { STATUS_TIMER_SLACK };
+        env.clock.has_reached(self.status_time + slack);
         let count = std::mem::take(&mut self.due_status_count).max(usize::from(is_due));
         if count > 0 {
             let recipients = env.sample_peers(&env.list_neighbours(), count);
