@@ -25,6 +25,8 @@ pub struct DataPath {
     dissemination: Dissemination,
     local_ticket: LocalTicket,
     links: BTreeSet<ValidatorId>,
+    /// Until when a poll omits the mempool's rules, which have had nothing to do.
+    mempool_idle_end: Duration,
 }
 
 impl DataPath {
@@ -32,8 +34,9 @@ impl DataPath {
     pub fn new(chain_id: ChainId, tip: ChainTip, seed: Hash) -> Self {
         let env = Environment::new(chain_id, tip, seed);
         let (mempool, dissemination) = (Mempool::new(&env), Dissemination::new(&env));
-        let (local_ticket, links) = Default::default();
-        let mut data_path = Self { env, mempool, dissemination, local_ticket, links };
+        let (local_ticket, links, mempool_idle_end) = Default::default();
+        let mut data_path =
+            Self { env, mempool, dissemination, local_ticket, links, mempool_idle_end };
         data_path.publish_links();
         data_path
     }
@@ -47,6 +50,14 @@ impl DataPath {
     pub fn handle_input(&mut self, now: Now, input: Input) {
         let Self { env, mempool, dissemination, .. } = self;
         env.clock.set_time(now);
+        let concerns_mempool = match &input {
+            Input::Message(_, message) => matches!(message.content, Content::Forward { .. }),
+            Input::BatchesVerified(_) => false,
+            _ => true,
+        };
+        if concerns_mempool {
+            self.mempool_idle_end = Duration::ZERO;
+        }
         match input {
             // A message can follow its sender's disconnection, and no later event would remove
             // the state that it creates.
@@ -89,9 +100,12 @@ impl DataPath {
     pub fn poll_actions(&mut self, now: Now) -> Vec<Action> {
         self.env.clock.set_time(now);
         self.env.clock.clear_deadlines();
+        let is_mempool_idle = now.monotonic < self.mempool_idle_end;
         let Self { env, mempool, dissemination, .. } = self;
-        for batch in mempool.produce_batches(env) {
-            dissemination.publish_batch(env, batch);
+        if !is_mempool_idle {
+            for batch in mempool.produce_batches(env) {
+                dissemination.publish_batch(env, batch);
+            }
         }
         for report in dissemination.poll_reports(env) {
             let event = match report {
@@ -117,19 +131,40 @@ impl DataPath {
         }
         let is_blocking =
             dissemination.poll_verification(env, |env, batch| mempool.awaits_batch(env, batch));
-        let previous_relays = env.fallback_relays.peers.clone();
-        mempool.move_entries(env, !is_blocking);
+        if !is_mempool_idle {
+            self.poll_mempool(!is_blocking);
+        }
         let usage = Usage {
-            is_verifying: dissemination.verifier.is_active(),
-            is_executing: mempool.is_executing(env),
-            is_uploading: !env.may_upload(UploadClass::MeshResponse),
+            is_verifying: self.dissemination.verifier.is_active(),
+            is_executing: self.mempool.is_executing(&self.env),
+            is_uploading: !self.env.may_upload(UploadClass::MeshResponse),
         };
-        env.capacity.record_usage(now.monotonic, usage);
-        if env.fallback_relays.peers != previous_relays {
+        self.env.capacity.record_usage(now.monotonic, usage);
+        std::mem::take(&mut self.env.actions)
+    }
+
+    /// Moves entries and opens a standby term. Most nodes of a large set have no part in either, and
+    /// then check the lanes' state only a few times in each network delay.
+    fn poll_mempool(&mut self, may_route: bool) {
+        let other_deadline = self.env.clock.get_next_deadline();
+        self.env.clock.clear_deadlines();
+        let previous_relays = self.env.fallback_relays.peers.clone();
+        self.mempool.move_entries(&mut self.env, may_route);
+        if self.env.fallback_relays.peers != previous_relays {
             self.publish_links();
         }
-        self.open_standby_term();
-        std::mem::take(&mut self.env.actions)
+        let env = &self.env;
+        if let Some(failure) = self.mempool.find_standby_cause(env) {
+            self.open_standby_term(failure);
+        } else if env.is_large_set()
+            && env.clock.get_next_deadline().is_none()
+            && !self.mempool.has_entries_or_term(env)
+        {
+            self.mempool_idle_end = env.get_time() + env.limits.delay / 5;
+        }
+        if let Some(deadline) = other_deadline {
+            self.env.clock.schedule_after(deadline - self.env.get_time());
+        }
     }
 
     /// Sets the rate of the node's uplink, from which the upload budget follows.
@@ -147,12 +182,10 @@ impl DataPath {
         self.env.clock.get_next_deadline()
     }
 
-    fn open_standby_term(&mut self) {
-        if let Some(failure) = self.mempool.find_standby_cause(&self.env)
-            && let Some((id, ticket)) = self.local_ticket.poll_ticket(&mut self.env, |env| {
-                failure == LaneFailure::Final || self.dissemination.poll_probe(env)
-            })
-        {
+    fn open_standby_term(&mut self, failure: LaneFailure) {
+        if let Some((id, ticket)) = self.local_ticket.poll_ticket(&mut self.env, |env| {
+            failure == LaneFailure::Final || self.dissemination.poll_probe(env)
+        }) {
             self.dissemination.spread_ticket(&mut self.env, None, id, ticket);
             self.env.actions.push(Action::ReportStandbyTerm(id));
             self.publish_links();

@@ -157,7 +157,7 @@ impl Dissemination {
         env: &mut Environment,
         is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
     ) -> bool {
-        self.verifier.start_verification(env, &self.logs, is_awaited);
+        self.verifier.start_verification(env, &mut self.logs, is_awaited);
         self.verifier.is_blocking(env)
     }
 
@@ -203,8 +203,10 @@ impl Dissemination {
 
     /// Evaluates every rule, and returns what has become known since the last poll.
     pub fn poll_reports(&mut self, env: &mut Environment) -> Vec<Report> {
-        for index in 0..env.tip.schedule.get_terms().len() {
-            self.announce_batches(env, env.tip.schedule.get_terms()[index].id, None);
+        if self.logs.values().any(TermLog::may_have_unannounced_batch) {
+            for index in 0..env.tip.schedule.get_terms().len() {
+                self.announce_batches(env, env.tip.schedule.get_terms()[index].id, None);
+            }
         }
         while let Some((peer, batch)) = self.deferred_responses.poll_response(env) {
             self.serve_batches(env, peer, vec![batch]);

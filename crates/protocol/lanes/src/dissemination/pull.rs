@@ -135,7 +135,8 @@ impl Puller {
         let fraction = self.late_push_times.len() as f64 / neighbour_count as f64;
         let exponent = (2.0 * fraction - 0.5).clamp(0.0, 1.0);
         let max_factor = f64::from(MIN_DELAY_DIVISOR * MAX_DELAY_COUNT);
-        (env.limits.delay / MIN_DELAY_DIVISOR).mul_f64(max_factor.powf(exponent))
+        let factor = if exponent > 0.0 { max_factor.powf(exponent) } else { 1.0 };
+        (env.limits.delay / MIN_DELAY_DIVISOR).mul_f64(factor)
     }
 
     fn measure_response(

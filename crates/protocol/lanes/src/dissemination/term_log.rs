@@ -58,6 +58,15 @@ impl Link {
     }
 }
 
+/// What the verifier needs to know of a term's due batches while it defers them.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DueSummary {
+    pub batch_count: usize,
+    pub entry_count: usize,
+    /// Whether the mempool awaits one of them.
+    pub is_awaited: bool,
+}
+
 pub(super) struct TermLog {
     pub term: Term,
     /// Whether the producer has signed batches that are not one chain. The main branch then ends.
@@ -67,10 +76,16 @@ pub(super) struct TermLog {
     batches: HashMap<LaneBatchId, StoredBatch>,
     /// The first batch that arrived for each sequence number.
     main_branch: BTreeMap<u32, LaneBatchId>,
+    /// Upper bound on the sequence numbers of `main_branch`, exclusive.
+    end_sequence: u32,
     /// The number of announced or final batches, and the ID of the last.
     announced: (u32, LaneBatchId),
     /// Announced or fetched batches that are not reported. Predecessors come first.
     unreported_ids: Vec<LaneBatchId>,
+    /// Whether the tip, `unreported_ids` or a verdict has changed since the last [`Self::poll_reports`].
+    has_changed: bool,
+    /// The verifier's cache, which [`Self::poll_reports`] clears after such a change.
+    pub due_summary: Option<DueSummary>,
     /// Size of the stored batches that are not final.
     pending_bytes: usize,
     /// Size of all batches that were ever stored.
@@ -88,7 +103,10 @@ impl TermLog {
             batches: HashMap::default(),
             main_branch: BTreeMap::new(),
             announced: (term.final_batch_count, term.final_tip_id),
+            end_sequence: 0,
             unreported_ids: Vec::new(),
+            has_changed: false,
+            due_summary: None,
             pending_bytes: 0,
             total_bytes: 0,
             bucket: TokenBucket::default(),
@@ -97,6 +115,11 @@ impl TermLog {
 
     pub fn get_announced_count(&self) -> u32 {
         self.announced.0
+    }
+
+    /// Returns whether the main branch may hold a batch that is neither announced nor final.
+    pub fn may_have_unannounced_batch(&self) -> bool {
+        self.announced.0 < self.end_sequence
     }
 
     pub fn get_tip(&self) -> Option<TermTip> {
@@ -159,6 +182,7 @@ impl TermLog {
     pub fn insert_batch(&mut self, id: LaneBatchId, batch: Arc<LaneBatch>, is_verified: bool) {
         if batch.header.sequence >= self.term.final_batch_count && !self.batches.contains_key(&id) {
             self.main_branch.entry(batch.header.sequence).or_insert(id);
+            self.end_sequence = self.end_sequence.max(batch.header.sequence.saturating_add(1));
             self.pending_bytes += batch.header.get_weight() as usize;
             self.total_bytes += batch.header.get_weight() as usize;
             let verification = if is_verified { Verification::Passed } else { Verification::Due };
@@ -216,11 +240,13 @@ impl TermLog {
         let is_reported = matches!(self.batches[&id].verification, Verification::Reported);
         if !is_reported && !self.unreported_ids.contains(&id) {
             self.unreported_ids.push(id);
+            self.has_changed = true;
         }
     }
 
     /// If `has_tip_advanced` during the verification, a failure can stem from the earlier state.
     pub fn finish_verification(&mut self, id: LaneBatchId, is_valid: bool, has_tip_advanced: bool) {
+        self.has_changed = true;
         if let Some(stored) = self.batches.get_mut(&id)
             && !matches!(stored.verification, Verification::Reported)
         {
@@ -251,6 +277,11 @@ impl TermLog {
 
     /// Reports the verified batches of each branch in order.
     pub fn poll_reports(&mut self, env: &Environment, reports: &mut Vec<Report>) {
+        if !std::mem::take(&mut self.has_changed) {
+            return;
+        }
+        self.due_summary = None;
+        let report_count = reports.len();
         let mut unreported_ids = std::mem::take(&mut self.unreported_ids);
         unreported_ids.retain(|&id| {
             let StoredBatch { batch, verification } = &self.batches[&id];
@@ -266,6 +297,8 @@ impl TermLog {
             }
             !is_ready
         });
+        // A reported batch can be the predecessor of one that precedes it in the list.
+        self.has_changed = reports.len() > report_count;
         self.unreported_ids = unreported_ids;
     }
 
@@ -278,6 +311,7 @@ impl TermLog {
 
     /// Applies a new final position. The newest block's batches stay, for peers that lack them.
     pub fn advance_term(&mut self, env: &Environment, term: Term) {
+        self.has_changed = true;
         if self.pending_bytes > ACCEPTED_WINDOW_COUNT as usize * env.limits.window_bytes {
             self.remove_unconnected_batches();
         }

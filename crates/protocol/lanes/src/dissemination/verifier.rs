@@ -7,7 +7,7 @@ use std::time::Duration;
 use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId};
 
 use super::Report;
-use super::term_log::TermLog;
+use super::term_log::{DueSummary, TermLog};
 use crate::environment::Environment;
 use crate::limits::INCLUSION_DELAY_COUNT;
 use crate::{Action, LaneEvent};
@@ -58,7 +58,7 @@ impl Verifier {
     pub(super) fn start_verification(
         &mut self,
         env: &mut Environment,
-        logs: &BTreeMap<TermId, TermLog>,
+        logs: &mut BTreeMap<TermId, TermLog>,
         is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
     ) {
         env.is_verification_late =
@@ -69,20 +69,16 @@ impl Verifier {
         if !self.active_ids.is_empty() {
             return;
         }
-        let lists = logs.values().map(|log| log.list_due_batches(env));
-        let mut due_batches = Vec::from_iter(lists.flat_map(|list| list.into_iter().enumerate()));
-        if due_batches.is_empty() {
+        let summary = self.summarize_due_batches(env, logs, is_awaited);
+        if summary.batch_count == 0 {
             (self.due_time, self.busy_time, self.has_height_started) = (None, None, false);
             self.awaited_batches.clear();
             return self.report_deferral(env, false);
         }
         let (now, short_delay) = (env.get_time(), env.limits.delay / 5);
         let due_time = *self.due_time.get_or_insert(now);
-        let awaits_entries = due_batches.iter().any(|(_, (id, batch))| {
-            *self.awaited_batches.entry(*id).or_insert_with(|| is_awaited(env, batch))
-        });
+        let awaits_entries = summary.is_awaited;
         let delay = if awaits_entries { short_delay } else { 2 * env.limits.delay };
-        let entry_counts = due_batches.iter().map(|(_, (_, batch))| batch.payload.count_entries());
         let deadline = match self.phase {
             RoundPhase::Waiting => {
                 let deadline = compute_deadline(env, due_time).min(due_time + delay);
@@ -93,12 +89,15 @@ impl Verifier {
             RoundPhase::Assembling => now,
             RoundPhase::Voting => due_time + delay / if awaits_entries { 4 } else { 2 },
         };
-        if entry_counts.sum::<usize>() < TARGET_ENTRY_COUNT && !env.clock.has_reached(deadline) {
+        if summary.entry_count < TARGET_ENTRY_COUNT && !env.clock.has_reached(deadline) {
             self.has_height_started = false;
             return self.report_deferral(env, true);
         }
         self.has_height_started = false;
         self.awaited_batches.clear();
+        logs.values_mut().for_each(|log| log.due_summary = None);
+        let lists = logs.values().map(|log| log.list_due_batches(env));
+        let mut due_batches = Vec::from_iter(lists.flat_map(|list| list.into_iter().enumerate()));
         // Terms take turns, so that one term's backlog delays no other.
         due_batches.sort_by_key(|(index, (_, batch))| (!self.is_named(batch), *index));
         let (mut batches, mut entry_count, due_count) = (Vec::new(), 0, due_batches.len());
@@ -118,6 +117,37 @@ impl Verifier {
         }
         self.has_tip_advanced = false;
         env.actions.push(Action::VerifyBatches(batches));
+    }
+
+    /// Visits the batches of only those terms that have changed since the last call.
+    fn summarize_due_batches(
+        &mut self,
+        env: &Environment,
+        logs: &mut BTreeMap<TermId, TermLog>,
+        is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
+    ) -> DueSummary {
+        let mut total = DueSummary::default();
+        for log in logs.values_mut() {
+            let summary = log.due_summary.unwrap_or_else(|| {
+                let batches = log.list_due_batches(env);
+                DueSummary {
+                    batch_count: batches.len(),
+                    entry_count: batches
+                        .iter()
+                        .map(|(_, batch)| batch.payload.count_entries())
+                        .sum(),
+                    is_awaited: batches.iter().any(|(id, batch)| {
+                        *self.awaited_batches.entry(*id).or_insert_with(|| is_awaited(env, batch))
+                    }),
+                }
+            });
+            debug_assert_eq!(summary.batch_count, log.list_due_batches(env).len());
+            log.due_summary = Some(summary);
+            total.batch_count += summary.batch_count;
+            total.entry_count += summary.entry_count;
+            total.is_awaited |= summary.is_awaited;
+        }
+        total
     }
 
     /// If the round is nearly over, the node verifies what it holds while it waits for the beacon,

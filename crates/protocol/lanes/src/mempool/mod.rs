@@ -238,6 +238,12 @@ impl Mempool {
         self.producer.poll_batches(env, &mut self.candidates, &self.coverage)
     }
 
+    /// Returns whether the node holds submitted entries, or is the producer of a term.
+    pub fn has_entries_or_term(&self, env: &Environment) -> bool {
+        self.router.has_entries()
+            || env.tip.schedule.get_terms().iter().any(|term| term.producer == env.tip.local_id)
+    }
+
     /// Returns whether `batch` may hold an entry that the node would otherwise send or publish.
     pub fn awaits_batch(&self, env: &Environment, batch: &LaneBatch) -> bool {
         self.producer.is_producing(env) || self.router.backlog.awaits_batch(env, &batch.payload)

@@ -113,6 +113,10 @@ impl Router {
         });
     }
 
+    pub fn has_entries(&self) -> bool {
+        !self.entries.is_empty()
+    }
+
     pub fn remove_entries(&mut self, env: &Environment, ids: &[TransactionId]) {
         for id in ids {
             let Some(held) = self.entries.remove(id) else { continue };
