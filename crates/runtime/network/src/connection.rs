@@ -90,12 +90,13 @@ impl Connection {
             shared.emulator.as_ref().map(|emulator| emulator.sample_round_trip(session.remote.id));
         let round_trip = session.round_trip + emulated_delay.unwrap_or_default();
         session.stream.set_round_trip(round_trip);
+        let liveness = Liveness::new(shared.start_time, now);
         Self {
             shared,
             stream: session.stream,
             reassembler: Reassembler::default(),
             delay_line: DelayLine::default(),
-            liveness: Liveness::new(now),
+            liveness,
             meter: LinkMeter::new(now),
             is_pong_due: false,
             last_sent_at: now,

@@ -120,6 +120,7 @@ type Links = HashMap<PeerId, Arc<Mutex<Inbox>>>;
 pub(crate) struct Shared {
     pub identity: NoiseIdentity,
     pub timeouts: Timeouts,
+    pub start_time: Instant,
     /// See [`compute_probe_factor`](crate::liveness::compute_probe_factor).
     pub probe_factor: AtomicU32,
     pub handler: Arc<dyn Handler>,
@@ -159,6 +160,7 @@ impl Shared {
         let shared = Self {
             identity: NoiseIdentity::new(config.secret_key, config.network_id, config.wire_version),
             timeouts,
+            start_time: Instant::now(),
             probe_factor: AtomicU32::new(1),
             handler,
             emulator: Emulator::new(config.conditions),
