@@ -18,7 +18,7 @@ pub enum ChainError {
     #[error(transparent)]
     Storage(#[from] StorageError),
     #[error("cannot start the threads that execute blocks and write snapshots: {0}")]
-    ThreadStart(#[from] rayon::ThreadPoolBuildError),
+    ThreadStart(#[source] io::Error),
     #[error("cannot load the genesis state: {0}")]
     Genesis(#[from] GenesisError),
     #[error(transparent)]

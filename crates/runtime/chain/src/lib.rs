@@ -29,6 +29,7 @@ mod store;
 mod stored_chain;
 mod stored_ids;
 mod sync_source;
+mod task_thread;
 mod upgrade;
 mod verification;
 mod version1;
@@ -49,7 +50,7 @@ pub use self::head::{ChainHead, load_next_beacon};
 use self::mempool::PendingSet;
 pub use self::mempool::{MAX_PENDING_BYTES, MAX_PENDING_COUNT, Mempool, SubmitCallback};
 use self::proofs::{DroppedDraws, ProofService};
-pub use self::runtime::{ChainRuntime, Task, TaskThread};
+pub use self::runtime::ChainRuntime;
 pub use self::shared_diagnosis::SharedDiagnosis;
 pub use self::state::{AppliedBlock, ChainState};
 use self::store::Store;
@@ -58,6 +59,7 @@ pub use self::stored_chain::{
     HistoryReader, PublishedArchive, SnapshotLeases, StoredChain, VerifiedSnapshot, is_disk_full,
     prune_full_disk,
 };
+pub use self::task_thread::{Task, TaskThread, start_task_threads};
 pub use self::upgrade::{
     PreparedUpgrade, UpgradeReport, UpgradeTrust, check_upgrade, has_node_data, needs_upgrade,
     prepare_upgrade,
@@ -109,7 +111,12 @@ pub fn open_chain(
     options: ChainOptions,
     submit: SubmitCallback,
 ) -> Result<(Arc<Chain>, ChainWriter), ChainError> {
-    open_chain_with(genesis, options, ChainRuntime::start_threads()?, submit)
+    open_chain_with(
+        genesis,
+        options,
+        ChainRuntime::start_threads().map_err(ChainError::ThreadStart)?,
+        submit,
+    )
 }
 
 /// Performs [`open_chain`] on `runtime`.
@@ -139,6 +146,7 @@ pub fn open_chain_with(
         state,
         certificates,
         plays,
+        runtime.deallocation_thread.clone(),
     )?);
     let mempool = Arc::new(Mempool::new(head.clone(), options.verification_pool.clone(), submit));
     let stored = Arc::new(StoredChain::new(genesis, options, head.clone(), store));

@@ -6,34 +6,9 @@ use std::sync::Arc;
 use crossbeam_channel::Receiver;
 use dervanta_crypto::Hash;
 use dervanta_storage::{FileSystem, OsFileSystem};
-use rayon::{ThreadPool, ThreadPoolBuildError};
 
-use crate::priority::{SNAPSHOT_NICE_INCREMENT, build_pool};
-
-/// Work for a [`TaskThread`].
-pub type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
-
-/// Runs tasks one at a time, in order.
-pub trait TaskThread: Send + Sync {
-    /// Queues `task`, and returns at once.
-    fn queue_task(&self, task: Task<'static>);
-
-    /// Returns once `task` has run.
-    fn run_task(&self, task: Task<'_>);
-
-    /// Precedes a wait for a queued task. An implementation without a real thread runs them now.
-    fn expedite_tasks(&self) {}
-}
-
-impl TaskThread for ThreadPool {
-    fn queue_task(&self, task: Task<'static>) {
-        self.spawn_fifo(task);
-    }
-
-    fn run_task(&self, task: Task<'_>) {
-        self.install(task);
-    }
-}
+use crate::priority::{CLIENT_NICE_INCREMENT, SNAPSHOT_NICE_INCREMENT};
+use crate::task_thread::{TaskThread, start_task_threads};
 
 /// What a simulator replaces to run a chain deterministically, besides the clock.
 pub struct ChainRuntime {
@@ -46,17 +21,20 @@ pub struct ChainRuntime {
     pub ledger_thread: Arc<dyn TaskThread>,
     /// Writes snapshots and prunes the logs.
     pub snapshot_thread: Arc<dyn TaskThread>,
+    /// Frees replaced states.
+    pub deallocation_thread: Arc<dyn TaskThread>,
     /// Keeps senders from predicting the order in which a producer admits their entries.
     pub order_secret: Hash,
 }
 
 impl ChainRuntime {
     /// Returns the runtime of a real node.
-    pub fn start_threads() -> Result<Self, ThreadPoolBuildError> {
+    pub fn start_threads() -> std::io::Result<Self> {
         Ok(Self {
             file_system: Arc::new(OsFileSystem),
-            ledger_thread: Arc::new(build_pool("ledger", 1, 0)?),
-            snapshot_thread: Arc::new(build_pool("snapshot", 1, SNAPSHOT_NICE_INCREMENT)?),
+            ledger_thread: start_task_threads("ledger", 1, 0)?,
+            snapshot_thread: start_task_threads("snapshot", 1, SNAPSHOT_NICE_INCREMENT)?,
+            deallocation_thread: start_task_threads("deallocation", 1, CLIENT_NICE_INCREMENT)?,
             order_secret: Hash(rand::random()),
         })
     }

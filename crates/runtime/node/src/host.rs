@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use dervanta_chain::Chain;
+use dervanta_chain::{Chain, TaskThread};
 use dervanta_consensus::{Input, Message};
 use dervanta_network::PeerId;
 use dervanta_node_core::{
@@ -13,7 +13,6 @@ use dervanta_node_core::{
 use dervanta_types::ValidatorId;
 use parking_lot::Mutex;
 
-use crate::job_pool::JobPool;
 use crate::key_setup_inbox::KeySetupInbox;
 use crate::mailbox::{LaneMailbox, Mailbox};
 use crate::peers::Peers;
@@ -21,10 +20,10 @@ use crate::peers::Peers;
 /// Separate pools, so that no group signature waits for a backlog of batches.
 pub(crate) struct JobPools {
     /// Runs only work that a vote may wait for.
-    pub consensus: JobPool,
-    pub verification: JobPool,
+    pub consensus: Arc<dyn TaskThread>,
+    pub verification: Arc<dyn TaskThread>,
     /// One thread of low priority, because senders can keep it busy without paying.
-    pub candidates: JobPool,
+    pub candidates: Arc<dyn TaskThread>,
 }
 
 pub(crate) struct ThreadHost {
@@ -116,9 +115,9 @@ impl ThreadHost {
         };
         let (chain, mailbox, lanes) =
             (self.chain.clone(), self.mailbox.clone(), self.lanes.clone());
-        pool.spawn_job(move || match job.run_job(&chain.verifier) {
+        pool.queue_task(Box::new(move || match job.run_job(&chain.verifier) {
             JobResult::Replica(input) => mailbox.post_input(ConsensusInput::Replica(input)),
             JobResult::Lanes(input) => lanes.post_input(input),
-        });
+        }));
     }
 }

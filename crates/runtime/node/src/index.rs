@@ -9,7 +9,7 @@ use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, lower_thread_priority};
 use dervanta_chain::{Chain, StoredChain};
 use dervanta_index::{ChainSource, Indexer, install_panic_hook};
 use dervanta_types::Height;
-use tokio::runtime::Runtime;
+use tokio::runtime::Handle;
 
 use crate::NodeOptions;
 use crate::history_threads::read_free_bytes;
@@ -30,7 +30,7 @@ pub(crate) fn has_index_history(height: Height, options: &NodeOptions) -> bool {
 pub(crate) fn start_index(
     chain: &Arc<Chain>,
     options: &NodeOptions,
-    runtime: &Runtime,
+    runtime: &Handle,
 ) -> std::io::Result<Option<Arc<dyn IndexBackend>>> {
     let mut progress = chain.head.subscribe_progress();
     let directory = options.data_directory.join(DIRECTORY_NAME);
@@ -65,7 +65,7 @@ async fn report_free_space(chain: Arc<Chain>, data_directory: PathBuf) {
 }
 
 /// Keeps what a disabled index needs to continue without a gap, for as long as a lagging one would.
-fn defer_pruning(chain: Arc<Chain>, runtime: &Runtime) {
+fn defer_pruning(chain: Arc<Chain>, runtime: &Handle) {
     let end_height = Height(chain.head.get_height().0 + StoredChain::MAX_INDEX_LAG_HEIGHTS);
     tracing::warn!(
         event = "index_disabled",

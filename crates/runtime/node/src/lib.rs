@@ -8,7 +8,6 @@ mod event_loops;
 mod history_threads;
 mod host;
 mod index;
-mod job_pool;
 pub mod json_file;
 mod key_setup_inbox;
 pub mod keys;
@@ -25,6 +24,7 @@ mod safety_log;
 pub mod stage_log;
 mod stages;
 mod sync_threads;
+mod task_runtime;
 mod upgrade;
 
 pub use dervanta_network::parse_address;

@@ -11,8 +11,8 @@ use anyhow::{Context, Result, anyhow};
 use dervanta_api::{ApiLimits, serve_api};
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, build_pool, lower_thread_priority};
-use dervanta_chain::{ChainOptions, check_upgrade, open_chain};
+use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, build_pool};
+use dervanta_chain::{ChainOptions, check_upgrade, open_chain, start_task_threads};
 use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::Hash;
 use dervanta_network::{Config, LinkConditions, Network, Timeouts};
@@ -25,7 +25,7 @@ use dervanta_types::Region;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
 use tokio::net::TcpListener;
-use tokio::runtime::Runtime;
+use tokio::runtime::Handle;
 use tracing::info;
 
 use crate::NodeOptions;
@@ -33,12 +33,12 @@ use crate::allocator::{release_free_pages_periodically, set_allocator_thresholds
 use crate::history_threads::{start_downloader, start_publisher};
 use crate::host::{JobPools, ThreadHost};
 use crate::index::{has_index_history, start_index};
-use crate::job_pool::JobPool;
 use crate::key_setup_inbox::KeySetupInbox;
 use crate::keys::KeyDirectory;
 use crate::mailbox::{Event, LaneMailbox, Mailbox};
 use crate::peers::{FrameRouter, Peers};
 use crate::safety_log::lock_safety_log;
+use crate::task_runtime::TaskRuntime;
 
 /// Runs a node on the calling thread. It returns only with the error that stopped it.
 pub fn run_node(options: NodeOptions) -> Result<()> {
@@ -100,7 +100,8 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
     chain.head.check_protocol_support()?;
 
-    let peer_runtime = build_runtime("peers", pool_sizes.peers, 0)?;
+    let peer_threads = TaskRuntime::start_threads("peers", pool_sizes.peers, 0)?;
+    let peer_runtime = &peer_threads.handle;
     peer_runtime.spawn(release_free_pages_periodically());
     let network_config = Config {
         secret_key: identity.network_secret,
@@ -126,10 +127,12 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         peer_runtime.spawn(peers.clone().follow_partition_file(path));
     }
 
-    let client_runtime = build_runtime("clients", pool_sizes.clients, CLIENT_NICE_INCREMENT)?;
-    let listener = bind_listener(&client_runtime, options.api_listen)?;
+    let client_threads =
+        TaskRuntime::start_threads("clients", pool_sizes.clients, CLIENT_NICE_INCREMENT)?;
+    let client_runtime = &client_threads.handle;
+    let listener = bind_listener(client_runtime, options.api_listen)?;
     let backend = peers.extension.wrap_backend(chain.create_backend());
-    let index = start_index(&chain, &options, &client_runtime)?;
+    let index = start_index(&chain, &options, client_runtime)?;
     let limits = ApiLimits {
         trusted_proxies: options.trusted_proxies.clone(),
         uplink: Some(Arc::new(peers.network.clone())),
@@ -138,7 +141,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let server = serve_api(listener, backend, index, limits);
     client_runtime.spawn(report_failure(server, &mailbox));
     if let Some(address) = options.metrics_listen {
-        let listener = bind_listener(&client_runtime, address)?;
+        let listener = bind_listener(client_runtime, address)?;
         let server =
             peers.metrics.clone().serve_metrics(listener, peers.network.clone(), chain.clone());
         client_runtime.spawn(report_failure(server, &mailbox));
@@ -150,7 +153,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let host = Arc::new(ThreadHost {
         chain: chain.clone(),
         peers,
-        peer_runtime: peer_runtime.handle().clone(),
+        peer_runtime: peer_runtime.clone(),
         mailbox,
         lanes,
         sync_inbox: Mailbox::new(),
@@ -160,9 +163,9 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         publisher,
         is_checkpoint_requested: false.into(),
         pools: JobPools {
-            consensus: JobPool::start_threads("consensus", pool_sizes.consensus, 0)?,
-            verification: JobPool::start_threads("verification", pool_sizes.consensus, 0)?,
-            candidates: JobPool::start_threads("candidates", 1, CLIENT_NICE_INCREMENT)?,
+            consensus: start_task_threads("consensus", pool_sizes.consensus, 0)?,
+            verification: start_task_threads("verification", pool_sizes.consensus, 0)?,
+            candidates: start_task_threads("candidates", 1, CLIENT_NICE_INCREMENT)?,
         },
     });
     let config = CoreConfig {
@@ -218,20 +221,10 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     host.peers
         .extension
         .attach_executor(Box::new(move |block| executor.lock().execute_block(block)));
-    let result = host.run_consensus(consensus);
-    client_runtime.shutdown_background();
-    peer_runtime.shutdown_background();
-    result
+    host.run_consensus(consensus)
 }
 
-fn build_runtime(name: &str, thread_count: usize, nice_increment: i32) -> Result<Runtime> {
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(thread_count).max_blocking_threads(2 * thread_count).thread_name(name);
-    builder.on_thread_start(move || lower_thread_priority(nice_increment));
-    Ok(builder.enable_all().build()?)
-}
-
-fn bind_listener(runtime: &Runtime, address: SocketAddr) -> Result<TcpListener> {
+fn bind_listener(runtime: &Handle, address: SocketAddr) -> Result<TcpListener> {
     let listener = runtime.block_on(TcpListener::bind(address));
     listener.with_context(|| format!("cannot listen on {address}"))
 }

@@ -90,7 +90,7 @@ impl ChainHead {
     pub(crate) fn release_unused_states(&self) {
         let states = self.tracker.lock().take_unused_states();
         if !states.is_empty() {
-            self.deallocation_pool.spawn(move || drop(states));
+            self.deallocation_thread.queue_task(Box::new(move || drop(states)));
         }
     }
 }

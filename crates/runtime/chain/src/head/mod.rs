@@ -35,6 +35,7 @@ use self::tip_tracker::TipTracker;
 pub(crate) use self::visible_state::VisibleState;
 use crate::clock::NodeClock;
 use crate::genesis::Genesis;
+use crate::task_thread::TaskThread;
 use crate::{ChainError, ChainOptions, ChainState};
 
 /// The state after the newest final block, and what the node knows about it.
@@ -49,8 +50,8 @@ pub struct ChainHead {
     beacon_file: BeaconFile,
     pub(crate) recent_plays: RecentPlays,
     clock: Arc<dyn NodeClock>,
-    /// Threads that free replaced states.
-    deallocation_pool: Arc<rayon::ThreadPool>,
+    /// Frees replaced states.
+    deallocation_thread: Arc<dyn TaskThread>,
 }
 
 impl ChainHead {
@@ -62,6 +63,7 @@ impl ChainHead {
         state: Arc<ChainState>,
         certificates: CertificateRecovery,
         recent_plays: RecentPlays,
+        deallocation_thread: Arc<dyn TaskThread>,
     ) -> Result<Self, ChainError> {
         let clock = options.clock.clone();
         let mut tracker = TipTracker::new(&genesis, &state, clock.clone());
@@ -79,7 +81,7 @@ impl ChainHead {
             tracker: Mutex::new(tracker),
             beacon_file: BeaconFile::open(directory)?,
             clock,
-            deallocation_pool: options.verification_pool.clone(),
+            deallocation_thread,
         })
     }
 

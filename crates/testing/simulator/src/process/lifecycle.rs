@@ -143,6 +143,7 @@ impl Simulation {
             file_system: Arc::new(node.data_disk.clone()),
             ledger_thread: ledger_thread.clone(),
             snapshot_thread: snapshot_thread.clone(),
+            deallocation_thread: options.verification_pool.clone(),
             order_secret: Hash(self.random.random()),
         };
         let submit = create_submit_callback(move |input| host.post_output(Output::Lanes(input)));
