@@ -9,6 +9,7 @@ mod faulty_producers;
 mod incidents;
 mod key_changes;
 mod known_issues;
+mod large_sets;
 mod mempool;
 mod network;
 mod node;
