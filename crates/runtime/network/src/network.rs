@@ -6,6 +6,7 @@ use std::{
     net::SocketAddr,
     sync::Arc,
     sync::atomic::Ordering::Relaxed,
+    task::Waker,
     time::Duration,
 };
 
@@ -69,41 +70,49 @@ impl Network {
     /// the next dial fails, or if `peer` is unknown, banned or this node. If the limit on all queues
     /// is reached, the peers with the oldest messages lose their queues and connections.
     pub fn send(&self, peer: PeerId, priority: Priority, message: Bytes) {
-        self.queue_message(peer, priority, message, None);
+        self.send_within(&[peer], priority, message, Duration::MAX);
     }
 
-    /// Like [`send`](Self::send), but also drops `message` if its transmission has not started
-    /// within `lifetime`. A slow link then builds no backlog of obsolete data.
+    /// Like [`send`](Self::send) for each of `peers`, but also drops `message` if its transmission
+    /// has not started within `lifetime`. A slow link then builds no backlog of obsolete data.
     pub fn send_within(
         &self,
-        peer: PeerId,
+        peers: &[PeerId],
         priority: Priority,
         message: Bytes,
         lifetime: Duration,
     ) {
-        self.queue_message(peer, priority, message, Instant::now().checked_add(lifetime));
+        let (now, mut wakers) = (Instant::now(), Vec::new());
+        for &peer in peers {
+            self.queue_message(peer, priority, &message, (now, lifetime), &mut wakers);
+        }
+        self.shared.wake_links(wakers);
     }
 
+    /// Adds the waker of the link's task to `wakers`, unless the task is already woken.
     fn queue_message(
         &self,
         peer: PeerId,
         priority: Priority,
-        message: Bytes,
-        expiry: Option<Instant>,
+        message: &Bytes,
+        (now, lifetime): (Instant, Duration),
+        wakers: &mut Vec<Waker>,
     ) {
-        let push_message = |inbox: &mut Inbox| {
+        let expiry = now.checked_add(lifetime);
+        let mut push_message = |inbox: &mut Inbox| {
+            wakers.extend(inbox.waker.take());
             let budget = match (peer.is_guest(), inbox.is_persistent) {
                 (true, _) => &self.shared.guest_queue_budget,
                 (false, true) => &self.shared.persistent_queue_budget,
                 (false, false) => &self.shared.queue_budget,
             };
-            let expired_count = inbox.queue.remove_expired_messages(priority, Instant::now());
+            let expired_count = inbox.queue.remove_expired_messages(priority, now);
             self.shared.counters.dropped_messages.add(expired_count);
             (!inbox.is_banned())
                 .then(|| inbox.queue.push_message(priority, message.clone(), expiry, budget))
         };
         loop {
-            match self.shared.update_link(peer, push_message).flatten() {
+            match self.shared.update_link(peer, &mut push_message).flatten() {
                 Some(Ok(())) => return,
                 Some(Err(PushError::TotalLimit))
                     if self.shared.reset_slowest_link(peer.is_guest(), priority) => {}
@@ -143,13 +152,18 @@ impl Network {
 
     /// Dials each of `peers` that has no connection, and restarts the idle timer of the others.
     pub fn prepare_links(&self, peers: &[PeerId]) {
+        let mut wakers = Vec::new();
         for &peer in peers {
             // A persistent connection has no idle timer, so its task need not wake.
             let is_kept = |inbox: &Inbox| inbox.is_persistent && inbox.round_trip.is_some();
             if self.shared.read_link(peer, is_kept) != Some(true) {
-                self.shared.update_link(peer, |inbox| inbox.is_requested = true);
+                self.shared.update_link(peer, |inbox| {
+                    inbox.is_requested = true;
+                    wakers.extend(inbox.waker.take());
+                });
             }
         }
+        self.shared.wake_links(wakers);
     }
 
     /// Replaces the registered peers. An ID whose key changed or was removed loses its connections,

@@ -217,6 +217,18 @@ impl Shared {
         self.start_link(&mut self.links.write(), peer, update)
     }
 
+    /// Wakes the tasks of the links whose updates took `wakers`. From another thread, each would
+    /// cost a system call, and the runtime's thread could go to sleep between two.
+    pub fn wake_links(&self, wakers: Vec<Waker>) {
+        let is_in_runtime =
+            || Handle::try_current().is_ok_and(|held| held.id() == self.runtime.id());
+        if wakers.len() <= 1 || is_in_runtime() {
+            wakers.into_iter().for_each(Waker::wake);
+        } else {
+            self.runtime.spawn(async move { wakers.into_iter().for_each(Waker::wake) });
+        }
+    }
+
     /// Passes a confirmed inbound session to the link of `key`. A new guest and its link are
     /// created under one lock, so no guest exists without a task that removes it.
     pub fn add_inbound_session(

@@ -65,6 +65,7 @@ impl ThreadHost {
     pub async fn run_data_path(self: Arc<Self>, mut driver: LaneDriver) {
         loop {
             let deadline = self.convert_deadline(driver.poll_data_path());
+            self.mailbox.flush_lane_events();
             for delay in driver.get_batch_delays() {
                 self.peers.metrics.admission_to_batch.observe(delay.as_secs_f64());
             }

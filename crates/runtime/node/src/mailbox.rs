@@ -104,6 +104,8 @@ struct Queues<I> {
     recent_artifacts: VecDeque<u64>,
     /// Whether a verified lane batch wakes the thread.
     is_awaiting_batches: bool,
+    /// Whether an event of [`Mailbox::post_lane_event`] needs a wake-up.
+    has_urgent_lane_event: bool,
 }
 
 impl<I> Queues<I> {
@@ -133,6 +135,7 @@ impl<I> Mailbox<I> {
             local_events: Vec::new(),
             recent_artifacts: VecDeque::new(),
             is_awaiting_batches: false,
+            has_urgent_lane_event: false,
             frames: [
                 FairQueue::new(Priority::Control, MIB / 4, 16 * MIB),
                 FairQueue::new(Priority::Normal, 4 * MIB, 32 * MIB),
@@ -216,14 +219,17 @@ impl Mailbox {
         }
     }
 
-    /// Queues an event of the data path.
+    /// Queues an event of the data path, which calls [`Self::flush_lane_events`] after each poll.
     pub fn post_lane_event(&self, event: LaneEvent) {
         let mut queues = self.queues.lock();
-        let is_urgent = queues.is_awaiting_batches
+        queues.has_urgent_lane_event |= queues.is_awaiting_batches
             || !matches!(event, LaneEvent::BatchVerified(..) | LaneEvent::VerificationDeferred(_));
         queues.local_events.push(Event::Input(ConsensusInput::Replica(Input::Lane(event))));
-        drop(queues);
-        if is_urgent {
+    }
+
+    /// Wakes the thread once for all batches of a verification.
+    pub fn flush_lane_events(&self) {
+        if std::mem::take(&mut self.queues.lock().has_urgent_lane_event) {
             self.is_not_empty.notify_one();
         }
     }

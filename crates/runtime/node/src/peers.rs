@@ -93,13 +93,11 @@ impl Peers {
             PeerMessage::Lane(message) => message.content.get_lifetime(),
             _ => Duration::MAX,
         };
-        for recipient in recipients {
-            let (peer, bytes) = (PeerId(recipient.0), bytes.clone());
-            if message.expects_bulk_response() {
-                self.network.expect_bulk_messages(peer);
-            }
-            self.network.send_within(peer, priority, bytes, lifetime);
+        let peers = to_peer_ids(recipients);
+        if message.expects_bulk_response() {
+            peers.iter().for_each(|&peer| self.network.expect_bulk_messages(peer));
         }
+        self.network.send_within(&peers, priority, bytes, lifetime);
     }
 
     /// Returns the size of the `Bulk` messages that are queued for `peer`.

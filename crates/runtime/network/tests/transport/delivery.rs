@@ -7,6 +7,23 @@ use dervanta_network::*;
 
 use crate::harness::*;
 
+#[tokio::test]
+async fn delivers_to_several_peers_from_non_runtime_thread() {
+    let cluster = Cluster::new(3);
+    let (sender, first) = cluster.start_pair(Timeouts::default()).await;
+    let second = cluster.start_node(2).await;
+    // The first message starts the links, and the others find their tasks waiting.
+    for count in 1..=3 {
+        let (network, peers) = (sender.network.clone(), [first.id, second.id]);
+        let send =
+            move || network.send_within(&peers, Priority::Control, Bytes::new(), Duration::MAX);
+        std::thread::spawn(send).join().unwrap();
+        for receiver in [&first, &second] {
+            assert_eq!(receiver.wait_for_messages(count).await.len(), count);
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn delivers_every_size_in_order_from_non_runtime_thread() {
     let cluster = Cluster::new(2);
@@ -106,7 +123,7 @@ async fn drops_only_the_messages_that_expire_in_the_queue() {
     let lifetimes = [Duration::ZERO, LONG_DURATION, Duration::ZERO, LONG_DURATION];
     for (number, lifetime) in (0_u32..).zip(lifetimes) {
         let message = number.to_be_bytes().to_vec().into();
-        node.network.send_within(peer.id, Priority::Normal, message, lifetime);
+        node.network.send_within(&[peer.id], Priority::Normal, message, lifetime);
     }
     assert_eq!(peer.wait_for_numbers(2).await, [1, 3]);
     node.wait_for_drops(2).await;
