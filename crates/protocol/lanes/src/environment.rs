@@ -108,8 +108,8 @@ impl Environment {
         let epoch = get_next_epoch(&tip, tip.height);
         self.epoch_randomness.retain(|&held_epoch, _| held_epoch + 1 == epoch);
         self.epoch_randomness.extend((epoch..).zip(tip.epoch_randomness));
-        let is_same_topology = std::sync::Arc::ptr_eq(&tip.topology, &self.tip.topology);
-        if !is_same_topology || tip.local_id != self.tip.local_id {
+        let is_same_set = std::ptr::eq(tip.topology.get_members(), self.tip.topology.get_members());
+        if !is_same_set || tip.local_id != self.tip.local_id {
             self.mesh_peers = tip.topology.list_mesh_peers(tip.local_id);
         }
         self.limits = Limits::new(&tip.parameters);
