@@ -23,6 +23,8 @@ from audit.record import Record
 from audit.state import BlockResults
 from audit.transactions import find_transactions, index_by_salt
 
+VERSION_ROOT_KIND = 3
+
 
 class ViolationError(Exception):
     """A response contradicts a promise."""
@@ -152,7 +154,10 @@ class Chain:
         verify_summary(certified_summary, state_root)
         require_fields(f"state {height}", certified_summary["ledger"], summary)
         roots = index_roots(certified_summary)
-        require_fields(f"the root kinds of state {height}", roots, results.extension_roots)
+        versions = [encoding.INTEGER(number) for number in range(5, time.version + 1)]
+        version_root = {VERSION_ROOT_KIND: compute_root(versions) if versions else None}
+        expected_roots = results.extension_roots | version_root
+        require_fields(f"the root kinds of state {height}", roots, expected_roots)
         self.blocks.append(Block(response, beacon, group, state_root, results, summary, time))
         self._active_keys |= index_keys(entry["activated_keys"])
         self.group_keys |= self._active_keys
@@ -213,7 +218,7 @@ class Chain:
             )
         entries = defer_early_entries(lane_entries) + proposer_entries
         randomness = bytes.fromhex(beacon["randomness"])
-        results = self.ledger.execute_block(response, time.closing_time_ms, randomness, entries)
+        results = self.ledger.execute_block(response, time, randomness, entries)
         expected_roots = {
             "receipt_root": compute_root(map(encoding.RECEIPT, results.receipts)),
             "retired_root": compute_root(map(encoding.BYTES, results.retired_ids)),

@@ -108,10 +108,12 @@ def use_grant(state: State, grant_id: int, name: str, fields: Json) -> None:
 def create_grant(state: State, account_id: int, fields: Json) -> int:
     status, terms = _open_status(state, account_id), fields["terms"]
     fail_unless(fields["version"] == status["version"], "version_conflict")
-    fail_unless(not state.has_expired(terms), "expiry_time_passed")
+    state.check_expiry(terms)
     for counterparty in terms["counterparties"]:
         state.get_account(counterparty)
-    fail_unless(status["live_count"] < MAX_GRANT_COUNT, "grant_limit_exceeded")
+    if status["live_count"] >= MAX_GRANT_COUNT:
+        _replace_expired_grant(state, account_id)
+        status = state.grant_statuses[account_id]
     counts = {name: status[name] + 1 for name in ("live_count", "created_count")}
     state.grant_statuses[account_id] = status | counts
     state.grants.append({"account": account_id, "terms": terms})
@@ -141,6 +143,17 @@ def end_grants(state: State, account_id: int) -> None:
 def remove_expired_grants(state: State) -> None:
     for grant_id in state.list_due_records(state.grants):
         _remove_grant(state, grant_id)
+
+
+def _replace_expired_grant(state: State, account_id: int) -> None:
+    _, grant_id = min(
+        (grant["terms"]["expiry_time_ms"], grant_id)
+        for grant_id, grant in enumerate(state.grants)
+        if is_live(grant, grant_id, state.grant_statuses) and grant["account"] == account_id
+    )
+    is_replaced = state.version >= 5 and state.has_expired(state.grants[grant_id]["terms"])
+    fail_unless(is_replaced, "grant_limit_exceeded")
+    _remove_grant(state, grant_id)
 
 
 def _open_status(state: State, account_id: int) -> Json:

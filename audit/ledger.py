@@ -8,6 +8,7 @@ from collections import defaultdict
 from itertools import accumulate
 
 from audit import assets, draws, grants, items, keys, preconditions, prize_tables, sales
+from audit.chain_time import BlockTime
 from audit.encoding import Json, split_operation
 from audit.groups import resolve_operation
 from audit.royalties import RoyaltyGuard
@@ -44,17 +45,30 @@ def count_record_bytes(operation: Json) -> int:
     return 0
 
 
-def measure_size(transaction: Transaction) -> int:
-    """Returns the bytes of block space for which `transaction` pays."""
+def count_item_prizes(name: str, fields: Json) -> int:
+    match name:
+        case "create_draw" | "create_draw_with_rules":
+            prizes = fields.get("terms", fields)["prizes"]
+        case "create_table":
+            prizes = [outcome["prize"] for outcome in fields["outcomes"]]
+        case _:
+            return 0
+    return sum(isinstance(prize, dict) and "item" in prize for prize in prizes)
+
+
+def measure_size(transaction: Transaction, version: int) -> int:
+    """Returns the bytes of block space for which `transaction` pays in a block of `version`."""
     group = transaction.group
     size = len(transaction.encoded) // 2
     size += 128 * len(group["operations"]) + 64 * len(group["cosigners"])
+    prize_count = 0
     for name, fields in (split_operation(each["operation"]) for each in transaction.operations):
+        prize_count += count_item_prizes(name, fields)
         if name == "play":
             size += 256 + 128 * fields["count"]
         elif name == "close_table":
             size += 4096
-    return size
+    return size + (128 * max(prize_count - 1, 0) if version >= 5 else 0)
 
 
 def count_units(size_bytes: int) -> int:
@@ -82,13 +96,14 @@ class Ledger(State):
     def execute_block(
         self,
         block: Json,
-        closing_time_ms: int,
+        time: BlockTime,
         randomness: bytes,
         entries: list[tuple[Transaction, int]],
     ) -> BlockResults:
         """Each of `entries` is a transaction and the check height of its batch."""
         self.height, self.timestamp_ms = block["height"], block["timestamp_ms"]
-        self.closing_time_ms, self.randomness = closing_time_ms, randomness
+        self.confirmed_time_ms, self.closing_time_ms = time.confirmed_time_ms, time.closing_time_ms
+        self.randomness = randomness
         self.version, self.results = block["header"]["version"], BlockResults()
         draws.remove_finished_draws(self)
         for draw_id in draws.find_draws(self, "closed"):
@@ -125,7 +140,7 @@ class Ledger(State):
     def _execute_transaction(self, transaction: Transaction, check_height: int) -> int:
         """Returns the bytes of block space for which the transaction has paid."""
         operations = transaction.operations
-        size_bytes = measure_size(transaction)
+        size_bytes = measure_size(transaction, self.version)
         space_fee = count_units(size_bytes) * self.space_price
         record_bytes = sum(count_record_bytes(each["operation"]) for each in operations)
         record_bytes += draws.count_ticket_bytes(self, operations)

@@ -5,6 +5,8 @@ from audit.encoding import Json, split_variant
 from audit.prize_stock import find_largest_prizes, sample_play
 from audit.state import COIN, State, fail_unless
 
+TIES_OFFSET = 128
+
 
 def get_table(state: State, table_id: int) -> Json:
     fail_unless(table_id < len(state.prize_tables), "unknown_table")
@@ -45,6 +47,19 @@ def create_table(state: State, creator: int, terms: Json) -> int:
     return table_id
 
 
+def sum_stock(table: Json, outcome_index: int, version: int) -> int:
+    """Returns the stock that a `min_stock` with `outcome_index` bounds in a block of `version`."""
+    outcomes, counts = table["terms"]["outcomes"], dict(enumerate(table["remaining_counts"]))
+    if version < 5 or not 0 <= outcome_index - TIES_OFFSET < len(outcomes):
+        return int(counts.get(outcome_index, 0))
+    weight = outcomes[outcome_index - TIES_OFFSET]["weight"]
+    return sum(
+        count
+        for index, count in counts.items()
+        if outcomes[index]["weight"] == weight and outcomes[index]["prize"] != "nothing"
+    )
+
+
 def buy_plays(state: State, sender: int, fields: Json) -> int:
     """Returns the `play_index`."""
     table_id, count, recipient = fields["table"], fields["count"], fields["recipient"]
@@ -54,7 +69,7 @@ def buy_plays(state: State, sender: int, fields: Json) -> int:
     if terms["kind"] == "series":
         fail_unless(table["pending_count"] + count <= sum(counts), "sold_out")
     if minimum := fields["min_stock"]:
-        stock_count = dict(enumerate(counts)).get(minimum["outcome_index"], 0)
+        stock_count = sum_stock(table, minimum["outcome_index"], state.version)
         fail_unless(stock_count >= minimum["count"], "stock_below_minimum")
     total = int(terms["price"]) * count
     fail_unless(fields["asset"] == terms["asset"], "asset_mismatch")

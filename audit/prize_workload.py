@@ -4,7 +4,7 @@ from audit.draws import get_draw_asset
 from audit.encoding import Json
 from audit.groups import Step
 from audit.market_client import MarketClient, format_operation
-from audit.prize_tables import format_amount
+from audit.prize_tables import TIES_OFFSET, format_amount, sum_stock
 from audit.state import COIN
 
 
@@ -115,7 +115,8 @@ class PrizeWorkload:
     def _build_play(self, table_id: int, table: Json) -> Step:
         market, random, player = self._market, self._random, self._workload.choose_account()
         count, outcome_index = random.choice([1, 1, 2, 3, 7, 32]), random.randrange(3)
-        stock_count = dict(enumerate(table["remaining_counts"])).get(outcome_index, 0)
+        outcome_index += random.choice([0, TIES_OFFSET])
+        stock_count = sum_stock(table, outcome_index, 5)
         min_stock = {"outcome_index": outcome_index, "count": stock_count + random.randint(0, 1)}
         operation = format_operation(
             "play",

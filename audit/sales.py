@@ -47,7 +47,7 @@ def buy_item(state: State, buyer: int, fields: Json) -> None:
     item = items.get_item(state, item_id)
     terms = get_sale_terms(item)
     fail_unless(terms and not (is_plain and "listing" in item), "item_not_listed")
-    fail_unless(not state.has_expired(terms), "expiry_time_passed")
+    state.check_expiry(terms)
     fail_unless(fields.get("asset", COIN) == terms["asset"], "asset_mismatch")
     fail_unless(int(fields["price"]) == int(terms["price"]), "price_mismatch")
     state.change_balance(buyer, -int(terms["price"]), "item_sale", item_id, asset=terms["asset"])
@@ -77,7 +77,7 @@ def get_offer(state: State, offer_id: int) -> Json:
 def accept_offer(state: State, seller: int, fields: Json) -> None:
     offer, item_id = get_offer(state, fields["offer"]), fields["item"]
     terms = offer["terms"]
-    fail_unless(not state.has_expired(terms), "expiry_time_passed")
+    state.check_expiry(terms)
     item = items.get_owned_item(state, item_id, seller)
     fail_unless(is_covered(offer, item_id, item), "item_not_covered")
     fail_unless(fields["asset"] == terms["asset"], "asset_mismatch")
@@ -100,7 +100,7 @@ def refund_expired_offers(state: State) -> None:
 
 def _check_terms(state: State, terms: Json, royalty_ppm: int) -> None:
     assets.check_currency(state, terms["asset"])
-    fail_unless(not state.has_expired(terms), "expiry_time_passed")
+    state.check_expiry(terms)
     if commission := terms["commission"]:
         state.get_account(commission["recipient"])
         fail_unless(commission["share_ppm"] + royalty_ppm <= PPM, "commission_too_high")

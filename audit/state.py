@@ -135,6 +135,7 @@ class State:
         self.purchases: list[list[Json]] = []
         self.removed_draws: set[int] = set()
         self.height = self.timestamp_ms = self.closing_time_ms = self.version = 0
+        self.confirmed_time_ms = 0
         self.round_interval_ms: int = parameters["round_interval_ms"]
         # By account, each replaced key with its `last_height`, and each recovery version.
         self.replaced_keys: list[tuple[int, str, int]] = []
@@ -180,6 +181,11 @@ class State:
 
     def has_expired(self, terms: Json) -> bool:
         return BlockTime(self.timestamp_ms, self.closing_time_ms).has_expired(terms)
+
+    def check_expiry(self, terms: Json) -> None:
+        if self.has_expired(terms):
+            is_final = self.version < 5 or terms["expiry_time_ms"] <= self.confirmed_time_ms
+            raise OperationError("expiry_time_passed" if is_final else "sales_suspended")
 
     def list_due_records(self, records: list[Json]) -> list[int]:
         """Returns the offers or grants that the block removes, by expiry and then by ID."""

@@ -10,4 +10,4 @@ Models testing the API, the ledger and recorded histories paused a chain for a m
 
 **Cost.** An expired listing keeps 16 bytes in the index until its item changes.
 
-**Open.** An expired grant counts toward the limit of 32 until the closing time reaches its expiry, which is a ledger rule: `known_issue_expired_grants_count_toward_the_limit`.
+**The limit of grants.** In version 4, an expired grant counts toward the limit of 32 until the closing time reaches its expiry. In version 5, a new grant at the limit removes the first one that the timestamp has ended: `new_grant_replaces_the_first_expired_one_after_a_pause`. During a clock error, that ends one grant early, at the request of an owner who would otherwise have to revoke one. Merely not counting it would let a fall of the timestamp revive any number. The ledger keeps 8 more bytes for each grant in an index by account. No proof lists an account's grants, so a precheck at the limit asks an index.

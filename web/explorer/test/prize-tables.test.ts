@@ -363,9 +363,29 @@ test('a confirmation protects the top prize, names its ties, and follows the sto
   await expectText(
     getConfirmation(player),
     results[0]?.outcomeIndex === 1
-      ? /5,000 coins 0% .* Somebody has won the top prize.* Cancel$/
+      ? /5,000 coins 0% .* Somebody has won a top prize.* Cancel$/
       : /5,000 coins 100% .* Confirm$/,
   );
+});
+
+test('a confirmation protects each of two tied prizes', async () => {
+  const item = await createRecord(site.devnet, 0, { type: 'mint_item', name: 'Crown' });
+  const [player, client, { index }] = await Promise.all([
+    createPlayer(site),
+    connectClient(site.devnet),
+    createTable('series', [
+      { weight: 1, prize: { type: 'amount', asset: 0, amount: 5000n } },
+      { weight: 1, prize: { type: 'item', id: item.index } },
+    ]),
+  ]);
+  await player.page.goto(`/table/${index}`);
+  await player.clickButton('Play');
+  await expectText(getConfirmation(player), 'Top prizes: 5,000 coins,', 'wins any of them');
+  expect(await getConfirmation(player).innerText()).not.toContain('as rare');
+  await applyOperations(site.devnet, 1, [
+    buildPlay(index, (await client.getPlayableTable(index)).value, 1),
+  ]);
+  await expectText(getConfirmation(player), /Somebody has won a top prize.* Cancel$/);
 });
 
 test('each play of a series follows the last without a warning or a failure', async () => {

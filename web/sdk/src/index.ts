@@ -40,6 +40,7 @@ export {
   WalletError,
 } from './errors.js';
 export type { ChainEvent, StreamOptions, Topic } from './events.js';
+export { type ExpiryStatus, getExpiryStatus } from './expiry.js';
 export { parseBondRequest, parseEvidence } from './files.js';
 export type { HistoryOptions, ListOptions, Page, PagedList } from './paged-list.js';
 export { createPasskeyWallet, openPasskeyWallet, type PasskeyOptions } from './passkey.js';
@@ -48,9 +49,12 @@ export {
   computeTableOdds,
   convertSettledPrize,
   countUnsoldPlays,
+  findTopPrizeStock,
+  listProtectedOutcomes,
   type OutcomeOdds,
   type TableStock,
 } from './prize-table.js';
+export { getProtocolVersion } from './protocol-version.js';
 export type { Statement, StatementPeriod } from './reads/statements.js';
 export { dividePrice, findListing, type PriceShares } from './sale.js';
 export type {

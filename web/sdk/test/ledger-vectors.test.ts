@@ -46,6 +46,7 @@ interface LedgerCase {
 }
 
 const ROUND_INTERVAL_MS = 1000;
+const VERSION_5_ROOT = { kind: 3, root: { leafCount: 1 } };
 const CASES = readFileSync(new URL('ledger-vectors.jsonl', import.meta.url), 'utf8')
   .trim()
   .split('\n')
@@ -69,7 +70,10 @@ function createReader(ledgerCase: LedgerCase): Reader {
     confirmedTimeMs: height * ROUND_INTERVAL_MS,
     roundIntervalMs: ROUND_INTERVAL_MS,
     extension: {
-      roots: [{ kind: MARKET_TABLES.grant.rootKind, root: { leafCount: ledgerCase.grant_count } }],
+      roots: [
+        { kind: MARKET_TABLES.grant.rootKind, root: { leafCount: ledgerCase.grant_count } },
+        VERSION_5_ROOT,
+      ],
     },
     prices: { spaceUnit, stateByte },
   };

@@ -6,7 +6,10 @@ import {
   COIN,
   computeTableOdds,
   describeBody,
+  findTopPrizeStock,
   formatUnits,
+  getProtocolVersion,
+  listProtectedOutcomes,
   type Operation,
   parseUnits,
   type PrizeTable,
@@ -112,11 +115,15 @@ test.each([
   ).toBe(expected);
 });
 
-// `minStock` names one outcome, and a protection of several needs a new ledger rule.
-test.fails('known_issue_play_protects_only_one_of_tied_item_prizes', () => {
-  const outcomes = [7, 8].map((id) => ({ weight: 1, prize: { type: 'item', id } }));
-  const table = { terms: { price: 1n, outcomes }, remainingCounts: [1, 1] } as PrizeTable;
-  expect([buildPlay(0, table, 0).minStock].flat()).toHaveLength(outcomes.length);
+test('a play protects all tied item prizes from protocol version 5', () => {
+  const prizes = [{ type: 'nothing' }, { type: 'item', id: 7 }, { type: 'item', id: 8 }];
+  const terms = { price: 1n, outcomes: prizes.map((prize) => ({ weight: 1, prize })) };
+  const table = { terms, remainingCounts: [1, 1, 1] } as PrizeTable;
+  const minStock = buildPlay(0, table, 0).minStock ?? expect.unreachable();
+  expect([listProtectedOutcomes(table, minStock), minStock.count]).toEqual([[1, 2], 2]);
+  const firstStock = { outcomeIndex: 1, count: 1 };
+  expect(findTopPrizeStock(table, 4)).toEqual(firstStock);
+  expect(findTopPrizeStock({ ...table, remainingCounts: [1, 1, 0] })).toEqual(firstStock);
 });
 
 test('a rare small amount does not displace the top prize', () => {
@@ -462,6 +469,27 @@ test('a play right after the win of a top prize signs the new stock, and the old
     expect(result).toMatchObject({ status: 'refused', error: { code: 'stock_below_minimum' } });
     expect(table).toMatchObject({ remainingCounts: [remainingCount], pendingCount: 0 });
   }
+});
+
+test('a play is refused once either of two tied items is won', async () => {
+  expect(getProtocolVersion((await client.getState()).value.summary)).toBe(5);
+  const ids = await Promise.all(
+    ['Sword', 'Shield'].map((name) => createRecord(seller, { type: 'mint_item', name })),
+  );
+  const id = await createRecord(seller, {
+    ...describeTable('series'),
+    outcomes: ids.map((id) => ({ weight: 1, prize: { type: 'item', id } })),
+  });
+  const play = buildPlay(id, (await client.getPlayableTable(id)).value, buyer.account);
+  await applyOperation(buyer, play);
+  expect(await client.executeOperation(buyer, play)).toMatchObject({
+    status: 'refused',
+    error: { code: 'stock_below_minimum' },
+  });
+  expect(await client.executeOperation(buyer, play, { precheck: false })).toMatchObject({
+    status: 'failed',
+    failure: 'stock_below_minimum',
+  });
 });
 
 test('a precheck states amounts in whole units, and compares a new holding with maxFee', async () => {

@@ -22,7 +22,8 @@ async function downloadPurchases(
   const endpoint = await startProxy('', /./, ({ url }) => {
     const query = new URLSearchParams(url.split('?')[1]);
     const [cursor, length] = [Number(query.get('cursor')), Number(query.get('limit'))];
-    if (cursor === failingCursor && failureCount-- > 0) throw new Error('the mock drops the connection');
+    if (cursor === failingCursor && failureCount-- > 0)
+      throw new Error('the mock drops the connection');
     const purchases = Array.from({ length }, (_, index) => ({
       buyer: cursor + index,
       ticket_count: 1,

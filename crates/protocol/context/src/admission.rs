@@ -23,7 +23,8 @@ pub fn find_admission(
     match entry {
         Entry::Account(transaction) => {
             state.ledger.check_grant(&transaction.body, state.tip.timestamp_ms).ok()?;
-            let charge = state.ledger.check_transaction(state.get_parameters(), id, transaction);
+            let (version, parameters) = (state.get_next_rules(), state.get_parameters());
+            let charge = state.ledger.check_transaction(version, parameters, id, transaction);
             Some(create_account_admission(state, transaction, charge.ok()?, order_secret))
         }
         Entry::Validator(transaction) => (state.membership.is_useful(transaction))

@@ -25,6 +25,11 @@ pub enum Refusal {
     UnknownSender(AccountId),
     #[error("account {sender} has no valid grant {grant} for the signing key")]
     InvalidGrant { sender: AccountId, grant: GrantId },
+    #[error(
+        "grant {grant} is past its expiry_time_ms {expiry_time_ms} by the current clock; that is \
+         final once the chain's confirmed time has reached it"
+    )]
+    GrantPastExpiry { grant: GrantId, expiry_time_ms: u64 },
     #[error("max_fee {max_fee} is below the fee {fee}")]
     FeeTooLow { max_fee: Amount, fee: Amount },
     #[error("balance {balance} of account {payer} does not cover the fee {fee}")]
@@ -67,18 +72,19 @@ impl Offer {
 
 impl Ledger {
     /// Checks, except for its signature, that `transaction` with `id` would pay the full price of
-    /// the next block.
+    /// the next block, which has `version`.
     ///
     /// A producer cannot tell when a forwarded purchase was submitted, so it takes a late one. Once
     /// the draw has closed, the failure receipt spares the buyer the wait for the expiry.
     pub fn check_transaction(
         &self,
+        version: ProtocolVersion,
         parameters: &Parameters,
         id: &TransactionId,
         transaction: &Transaction,
     ) -> Result<Charge, Refusal> {
         transaction.body.check_form()?;
-        let offer = self.read_offer(ProtocolVersion::LATEST, parameters, id, &transaction.body)?;
+        let offer = self.read_offer(version, parameters, id, &transaction.body)?;
         let fee = offer.check_prices(&self.prices)?;
         Ok(Charge { payer: offer.payer, fee, balance: offer.balance })
     }
@@ -88,6 +94,7 @@ impl Ledger {
     /// and a scoped key from the expiry of its grant.
     pub fn check_submission(
         &self,
+        version: ProtocolVersion,
         parameters: &Parameters,
         id: &TransactionId,
         transaction: &Transaction,
@@ -100,7 +107,7 @@ impl Ledger {
         {
             return Err(Refusal::DrawClosed { draw, close_time_ms });
         }
-        let charge = self.check_transaction(parameters, id, transaction)?;
+        let charge = self.check_transaction(version, parameters, id, transaction)?;
         self.check_grant(body, now_ms).map(|()| charge)
     }
 
@@ -124,7 +131,7 @@ impl Ledger {
         parameters: &Parameters,
         body: &TransactionBody,
     ) -> Usage {
-        let mut usage = body.measure_usage(parameters, self.height.get_next());
+        let mut usage = body.measure_usage(parameters, version, self.height.get_next());
         usage.ticket_bytes = if version.charges_for_tickets() {
             body.measure_ticket_bytes(|id| {
                 Some(measure_purchase(&self.draws.get_draw(id).ok()?.record.rules))

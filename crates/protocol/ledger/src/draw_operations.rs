@@ -256,6 +256,7 @@ mod tests {
             version: ProtocolVersion::LATEST,
             height: Height(1),
             timestamp_ms: 0,
+            confirmed_time_ms: 0,
             closing_time_ms: 0,
             parent_closing_time_ms: 0,
             randomness: Hash::ZERO,

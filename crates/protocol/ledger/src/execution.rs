@@ -33,6 +33,8 @@ pub struct BlockContext<'a> {
     pub height: Height,
     /// Timestamp of the block.
     pub timestamp_ms: u64,
+    /// The block's [confirmed time](dervanta_types::ChainTime::get_confirmed_time_ms).
+    pub confirmed_time_ms: u64,
     /// The block's [closing time](dervanta_types::ChainTime::get_closing_time_ms).
     pub closing_time_ms: u64,
     /// Closing time of the previous block, or of genesis. It is at most `closing_time_ms`.
@@ -46,7 +48,7 @@ pub struct BlockContext<'a> {
 }
 
 impl BlockContext<'_> {
-    /// Returns the time by which a listing, an offer or a grant expires in this block.
+    /// Returns the time by which this block refuses a listing, an offer or a grant.
     pub(crate) fn get_latest_time_ms(&self) -> u64 {
         self.timestamp_ms.max(self.closing_time_ms)
     }
@@ -101,7 +103,8 @@ pub(crate) struct BlockScope<'a> {
     /// Total size of the records that the block has created.
     created_bytes: u64,
     pub meter: Meter,
-    /// Sum of `TransactionBody::count_budgeted_operations` over the groups that the block has run.
+    /// Sum of `TransactionBody::count_budgeted_operations` over the groups that the block has run, and
+    /// of the surcharged item prizes.
     group_operation_count: u64,
     fees: BlockFees,
 }
@@ -358,7 +361,7 @@ impl Ledger {
         let offer =
             self.read_offer(scope.context.version, parameters, &transaction_id, body).ok()?;
         offer.check_prices(&parameters.get_base_prices()).ok()?;
-        if body.count_budgeted_operations() > 0
+        if body.count_budgeted_operations() + offer.usage.prize_count > 0
             && scope.group_operation_count * SPACE_UNIT_BYTES >= parameters.max_block_bytes.into()
         {
             return None;
@@ -414,6 +417,7 @@ impl Ledger {
             self.check_preconditions(body)?;
         }
         scope.ordered_records.clear();
+        scope.group_operation_count += offer.usage.prize_count;
         let created = if let Some(key) = body.get_scoped_key() {
             self.apply_scoped_operation(scope, body, key.grant)?
         } else if body.get_group_operations().is_empty() {

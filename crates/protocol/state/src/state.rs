@@ -121,6 +121,11 @@ impl State {
         self.membership.get_upgrade().get_proposed_version(self.tip.height.get_next())
     }
 
+    /// Returns the rules of a fresh block at the next height.
+    pub fn get_next_rules(&self) -> ProtocolVersion {
+        ProtocolVersion::from_number(self.get_next_version())
+    }
+
     /// Returns the parameters of the next block.
     pub fn get_parameters(&self) -> &Parameters {
         self.membership.get_parameters()
@@ -190,7 +195,9 @@ pub fn compute_summary(
         let roots = ledger.list_roots().into_iter().map(|entry| (entry.kind, entry.root));
         let deferrals = time.get_deferrals();
         let time_root = deferrals.map(|value| (RootKind::TIME_DEFERRALS, value.compute_root()));
-        SummaryExtension::new(time.get_confirmed_time_ms(), roots.chain(time_root))
+        let version_root = (RootKind::VERSIONS, ProtocolVersion::compute_root(version));
+        let roots = roots.chain(time_root).chain([version_root]);
+        SummaryExtension::new(time.get_confirmed_time_ms(), roots)
     });
     StateSummary {
         ledger: ledger.get_summary(),

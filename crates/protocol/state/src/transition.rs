@@ -94,6 +94,7 @@ impl State {
             version,
             height: header.height,
             timestamp_ms: header.timestamp_ms,
+            confirmed_time_ms: time.get_confirmed_time_ms(),
             closing_time_ms: time.get_closing_time_ms(),
             parent_closing_time_ms: self.tip.time.get_closing_time_ms(),
             randomness: compute_randomness(&self.chain_id, Some(&header.beacon)),

@@ -33,6 +33,18 @@ pub struct MarketRecordProof<R> {
     pub record: Option<RecordProof<R>>,
 }
 
+/// Maximum length of [`ReservingSeries::tables`].
+pub const MAX_RESERVING_SERIES_COUNT: usize = 1_000;
+
+/// The series that reserve editions of a collection. No proof covers the list, but one covers each.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReservingSeries {
+    /// Height of the state that was read.
+    pub height: Height,
+    /// The lowest 1,000 of their IDs, ascending.
+    pub tables: Vec<TableId>,
+}
+
 /// Identifies a purchase of plays.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlayId {

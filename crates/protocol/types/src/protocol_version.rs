@@ -170,4 +170,29 @@ impl ProtocolVersion {
     pub fn has_strict_sequences(self) -> bool {
         self >= Self::V3
     }
+
+    /// Returns whether a receipt states an expiry only once the confirmed time has reached it.
+    pub fn has_final_expiries(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Returns whether a new grant at the limit replaces one whose expiry the timestamp has reached.
+    pub fn replaces_expired_grants(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Returns whether grants get the IDs from [`FIRST_REUSABLE_GRANT`](crate::FIRST_REUSABLE_GRANT).
+    pub fn reuses_grant_ids(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Returns whether a [`MinStock`](crate::MinStock) can cover all prizes with one weight.
+    pub fn protects_tied_prizes(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Returns whether each further item prize counts like a further operation of a group.
+    pub fn surcharges_item_prizes(self) -> bool {
+        self >= Self::V5
+    }
 }

@@ -106,7 +106,7 @@ pub enum Failure {
     ChannelNumberUsed,
     #[error("the channel has not applied all lower numbers yet")]
     ChannelNumberEarly,
-    #[error("the block's timestamp is past the draw's close time, but is not confirmed yet")]
+    #[error("the block's timestamp is past the close or expiry time, but is not confirmed yet")]
     SalesSuspended,
     #[error("the account has reached its daily limit of key changes or of recoveries")]
     KeyChangeLimitExceeded,
@@ -122,7 +122,7 @@ pub enum Failure {
     TableNotOpen,
     #[error("the sender did not create the prize table")]
     NotTableCreator,
-    #[error("the remaining count of the outcome is below min_stock")]
+    #[error("the remaining count of the required outcomes is below min_stock")]
     StockBelowMinimum,
     #[error("the expiry time of the listing or offer has passed")]
     ExpiryTimePassed,

@@ -348,6 +348,13 @@ pub trait MarketSource: Send + Sync {
     /// Reads a prize table.
     fn read_table(&self, id: TableId, read: RecordRead) -> MarketResult<PrizeTable>;
 
+    /// Lists the series that reserve editions of a collection.
+    fn read_reserving_series(
+        &self,
+        id: CollectionId,
+        access: Access,
+    ) -> ReadResult<ReservingSeries>;
+
     /// Reads an offer.
     fn read_offer(&self, id: OfferId, read: RecordRead) -> MarketResult<Offer>;
 

@@ -136,6 +136,7 @@ pub(super) fn execute_next_block(
         chain_id,
         height,
         timestamp_ms: height.0,
+        confirmed_time_ms: height.0,
         closing_time_ms: height.0,
         parent_closing_time_ms: height.0 - 1,
         randomness: Hash::ZERO,

@@ -218,6 +218,11 @@ impl Fixture {
         Self::from_builder(builder, parameters)
     }
 
+    /// Returns the rules of the next block.
+    pub fn get_rules(&self) -> ProtocolVersion {
+        ProtocolVersion::from_number(self.version)
+    }
+
     pub fn execute_block(&mut self, transactions: &[Transaction]) -> ExecutedBlock {
         self.execute_block_at(self.timestamp_ms + ROUND_INTERVAL_MS, transactions)
     }
@@ -230,7 +235,7 @@ impl Fixture {
         self.execute_deferred_block(timestamp_ms, timestamp_ms, transactions)
     }
 
-    /// Executes a block whose `closing_time_ms` may be below its `timestamp_ms`.
+    /// Executes a block whose `closing_time_ms`, which is also its confirmed time, may be below its `timestamp_ms`.
     pub fn execute_deferred_block(
         &mut self,
         timestamp_ms: u64,
@@ -241,9 +246,10 @@ impl Fixture {
         let height = self.ledger.get_height().get_next();
         let context = BlockContext {
             chain_id: CHAIN_ID,
-            version: ProtocolVersion::from_number(self.version),
+            version: self.get_rules(),
             height,
             timestamp_ms,
+            confirmed_time_ms: closing_time_ms,
             closing_time_ms,
             parent_closing_time_ms: std::mem::replace(&mut self.closing_time_ms, closing_time_ms),
             randomness: derive_randomness(height),
@@ -279,7 +285,7 @@ impl Fixture {
 
     /// Adds the preconditions that the next block requires, with their current values.
     pub fn add_current_versions(&self, mut transaction: Transaction) -> Transaction {
-        if ProtocolVersion::from_number(self.version).has_record_versions() {
+        if self.get_rules().has_record_versions() {
             transaction.body = self.ledger.add_current_versions(transaction.body);
         }
         transaction
@@ -291,7 +297,7 @@ impl Fixture {
         now_ms: u64,
     ) -> Result<Charge, Refusal> {
         let id = transaction.body.compute_id(&CHAIN_ID);
-        self.ledger.check_submission(&self.parameters, &id, transaction, now_ms)
+        self.ledger.check_submission(self.get_rules(), &self.parameters, &id, transaction, now_ms)
     }
 
     /// Executes one block, and returns the outcomes of the transactions that are not no-ops.

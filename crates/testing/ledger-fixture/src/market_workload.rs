@@ -122,7 +122,8 @@ impl Generator<'_> {
                     .map(|table| (table.terms.asset, table.terms.price.0));
                 let (asset, price) = terms.unwrap_or_default();
                 let payment = (self.vary_asset(asset), price * u64::from(count) + excess);
-                let min_stock = (amount < 3).then_some(MinStock { outcome_index: 0, count });
+                let outcome_index = if amount == 1 { MinStock::TIES_FLAG } else { 0 };
+                let min_stock = (amount < 3).then_some(MinStock { outcome_index, count });
                 let request = build_play_request(table, count, payment, recipient);
                 (account, MarketOperation::Play(PlayRequest { min_stock, ..request }).into())
             }

@@ -313,6 +313,7 @@ impl MockChain {
             chain_id: self.chain_id,
             height,
             timestamp_ms,
+            confirmed_time_ms: timestamp_ms - self.held_jump_ms,
             closing_time_ms: timestamp_ms - self.held_jump_ms,
             parent_closing_time_ms: parent_statement.map_or(0, |statement| statement.timestamp_ms),
             randomness,
@@ -343,6 +344,8 @@ impl MockChain {
         let (ledger, group_keys) = (self.ledger.get_summary(), compute_list_root(&signer_keys));
         let history = self.history.get_root();
         let roots = self.ledger.list_roots().into_iter().map(|entry| (entry.kind, entry.root));
+        let roots =
+            roots.chain([(RootKind::VERSIONS, ProtocolVersion::compute_root(self.version))]);
         let extension = (ProtocolVersion::from_number(self.version).has_summary_extension())
             .then(|| SummaryExtension::new(timestamp_ms - self.held_jump_ms, roots));
         let summary = StateSummary {

@@ -61,7 +61,7 @@ pub enum Fault {
     /// Answers `/v1/state` with the state at height 1.
     StaleReplay,
     FalseNotFound,
-    /// Lists the accounts that do not have the requested key, and no prize tables.
+    /// Lists the accounts that do not have the requested key, and no grants.
     FalseIndex,
     /// Drops transactions and proves that height 1 did not retire them.
     FalseExpiry,
@@ -148,7 +148,8 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
         .route("/v1/transactions", post(submit_transactions))
         .route("/v1/receipts", post(get_receipts))
         .route("/v1/receipts/{id}", get(get_receipt))
-        .route("/v1/prize-tables", get(list_tables))
+        .route("/v1/accounts/{index}/grants", get(list_grants))
+        .route("/v1/collections/{index}/series", get(list_reserving_series))
         .layer(from_fn_with_state(node.clone(), inject_transport_fault))
         .route("/v1/genesis", get(get_genesis))
         .with_state(node);
@@ -466,16 +467,33 @@ async fn list_accounts(
     Json(ListPage { height: ledger.get_height(), first_height: None, entries, next_cursor })
 }
 
-/// It ignores the filter, and has one page.
-async fn list_tables(State(node): State<Node>) -> NodeResult<ListPage<RecordEntry<PrizeTable>>> {
+/// It has one page, and ignores `min_grant`.
+async fn list_grants(
+    State(node): State<Node>,
+    Path(account): Path<AccountId>,
+) -> NodeResult<ListPage<RecordEntry<Grant>>> {
     if node.fault == Fault::FalseIndex {
         return Err(create_error(501, ErrorCode::NotIndexed));
     }
+    let chain = node.chain.lock();
+    let StateStatement { height, timestamp_ms, .. } = chain.get_state().certificate.statement;
+    let entries = (0..RootKind::GRANTS.find_root(&chain.ledger.list_roots()).leaf_count)
+        .filter_map(|id| {
+            Some(RecordEntry { id, record: chain.ledger.get_grant(GrantId(id as u32))? })
+        })
+        .filter(|RecordEntry { record, .. }| {
+            record.account == account && !has_expired(record.terms.expiry_time_ms, timestamp_ms)
+        });
+    Ok(Json(ListPage { height, first_height: None, entries: entries.collect(), next_cursor: None }))
+}
+
+async fn list_reserving_series(
+    State(node): State<Node>,
+    Path(id): Path<CollectionId>,
+) -> Json<market_api::ReservingSeries> {
     let ledger = &node.chain.lock().ledger;
-    let entries =
-        (0..).map_while(|id| Some(RecordEntry { id, record: ledger.get_table(TableId(id))? }));
-    let (height, entries) = (ledger.get_height(), entries.collect());
-    Ok(Json(ListPage { height, first_height: None, entries, next_cursor: None }))
+    let (height, tables) = (ledger.get_height(), ledger.iter_reserving_series(id).collect());
+    Json(market_api::ReservingSeries { height, tables })
 }
 
 async fn get_account(

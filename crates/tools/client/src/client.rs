@@ -200,7 +200,8 @@ impl Client {
         let parameters = self.get_genesis().parameters.clone();
         let (prices, state_bytes) = (state.get_ledger().prices, state.get_ledger().state_bytes);
         let known_tables = self.known_tables.lock().clone();
-        Quote { height, timestamp_ms, prices, state_bytes, parameters, known_tables }
+        let version = ProtocolVersion::from_roots(state.get_summary().get_roots());
+        Quote { height, timestamp_ms, version, prices, state_bytes, parameters, known_tables }
     }
 
     /// Returns the expiry of a new transaction that stays valid for about a minute.

@@ -90,7 +90,7 @@ pub use files::{lock_file, write_public_file};
 pub use known_tables::KnownTables;
 pub use market::{
     PlayExecution, PlayProofFile, PlayStage, VerifiedPlay, compute_table_odds, create_play_request,
-    find_top_prize, list_plays, list_tied_prizes,
+    find_top_prize, list_plays, list_tied_prizes, require_top_prizes,
 };
 pub use marketplace::{List, PastEvent};
 pub use node::{Exchange, NodeClient, Observer};

@@ -105,6 +105,8 @@ pub struct Quote {
     pub height: Height,
     /// Timestamp of the block.
     pub timestamp_ms: u64,
+    /// The rules of the block. The next one has them too, unless it activates a later version.
+    pub version: ProtocolVersion,
     /// The prices of the next block.
     pub prices: Prices,
     /// Size of the state after the block.
@@ -190,7 +192,8 @@ impl Quote {
 
     fn measure_usage(&self, body: &TransactionBody) -> Usage {
         let metered_bytes = body.measure_metered_bytes(|id| self.known_tables.find_terms(id));
-        Usage { metered_bytes, ..body.measure_usage(&self.parameters, self.height.get_next()) }
+        let usage = body.measure_usage(&self.parameters, self.version, self.height.get_next());
+        Usage { metered_bytes, ..usage }
     }
 }
 
@@ -311,6 +314,7 @@ impl Signer {
         let quote = Quote {
             height: expiry,
             timestamp_ms: 0,
+            version: ProtocolVersion::LATEST,
             prices: parameters.get_base_prices(),
             state_bytes: 0,
             parameters,

@@ -115,6 +115,7 @@ impl TestChain {
             parameters: &self.header.parameters,
             height,
             timestamp_ms,
+            confirmed_time_ms: self.time.get_confirmed_time_ms(),
             closing_time_ms: self.time.get_closing_time_ms(),
             parent_closing_time_ms,
             randomness,

@@ -29,6 +29,7 @@ impl ChainView {
         let quote = Quote {
             height: Height(0),
             timestamp_ms: genesis.timestamp_ms,
+            version: dervanta_types::ProtocolVersion::from_number(genesis.version),
             prices: history.read_model().prices,
             state_bytes,
             parameters: genesis.parameters.clone(),

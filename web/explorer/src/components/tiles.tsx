@@ -8,7 +8,7 @@ import {
   type WithId,
 } from '@dervanta/sdk';
 
-import { useIsExpired } from '../chain/use-expiry.js';
+import { useExpiryStatus } from '../chain/use-expiry.js';
 import { formatCoins, formatCount, formatIdentifier, formatNumber } from '../text/format.js';
 import { formatAmount } from '../text/market.js';
 import { summarizePrizes } from '../text/prizes.js';
@@ -30,7 +30,13 @@ export function DrawStatusBadge({ status }: { status: DrawStatus }) {
 }
 
 function ListingPrice({ asset, price, expiryTimeMs }: Listing) {
-  if (useIsExpired(expiryTimeMs)) return <span class="muted small">The listing has expired</span>;
+  const status = useExpiryStatus(expiryTimeMs);
+  if (status !== 'unexpired')
+    return (
+      <span class="muted small">
+        The listing {status === 'expired' ? 'has expired' : 'is suspended'}
+      </span>
+    );
   return <strong class="price">{formatAmount(asset, price)}</strong>;
 }
 

@@ -9,7 +9,7 @@ import {
 } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
-import { useIsExpired } from '../chain/use-expiry.js';
+import { useExpiryStatus } from '../chain/use-expiry.js';
 import { useQuery } from '../chain/use-query.js';
 import { Disclosure, Field } from '../components/form.js';
 import { hasValue, readAddress } from '../components/form-values.js';
@@ -52,14 +52,21 @@ import {
 import { listReachableListings } from '../wallet/versions.js';
 import { BestOffers } from './offer.js';
 
+const UNLISTED_TEXT_BY_STATUS = {
+  unexpired: 'Not for sale',
+  suspended:
+    'Not for sale: the listing is past its expiry, but applies again if the chain’s time proves wrong',
+  expired: 'Not for sale: the listing has expired',
+};
+
 export function ItemPage({ index }: { index: number }) {
   const { client, player } = useExplorer();
   const query = useQuery((signal) => client.getItem(index, { signal }), [index], 'live');
   // A purchase signs the price that the visitor accepted, which no update of the page changes.
   const [accepted, setAccepted] = useState<Listing>();
   const storedListing = query.status === 'ready' ? findListing(query.value.value) : undefined;
-  const isExpired = useIsExpired(storedListing?.expiryTimeMs);
-  const listing = isExpired ? undefined : storedListing;
+  const expiryStatus = useExpiryStatus(storedListing?.expiryTimeMs);
+  const listing = expiryStatus === 'unexpired' ? storedListing : undefined;
   if (!accepted && listing) setAccepted(listing);
   const account = player?.account.value;
   const title = `Item ${formatNumber(index)}`;
@@ -90,11 +97,7 @@ export function ItemPage({ index }: { index: number }) {
                       <OwnerLink owner={item.owner} />
                     </Fact>
                     <Fact label="Price">
-                      {listing
-                        ? describeListing(listing)
-                        : isExpired
-                          ? 'Not for sale: the listing has expired'
-                          : 'Not for sale'}
+                      {listing ? describeListing(listing) : UNLISTED_TEXT_BY_STATUS[expiryStatus]}
                     </Fact>
                     <Fact label="Minted by">
                       <IndexLink kind="address" index={item.issuer} />
@@ -260,7 +263,8 @@ function OwnerActions({
 }) {
   const { client, collections, player } = useExplorer();
   const submissions = player?.outbox.submissions.value ?? [];
-  const keptExpiryMs = useIsExpired(listing?.expiryTimeMs) ? null : (listing?.expiryTimeMs ?? null);
+  const keptExpiryMs =
+    useExpiryStatus(listing?.expiryTimeMs) === 'unexpired' ? (listing?.expiryTimeMs ?? null) : null;
   const isListed =
     price !== null ||
     listing !== undefined ||

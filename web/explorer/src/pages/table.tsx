@@ -3,10 +3,14 @@ import {
   type Client,
   computeTableOdds,
   countUnsoldPlays,
+  findTopPrizeStock,
+  getProtocolVersion,
+  listProtectedOutcomes,
   MAX_PLAY_COUNT,
   type MinStock,
   type PlayId,
   type PrizeTable,
+  type TableOutcome,
   type TableStock,
   type Verified,
   type WithId,
@@ -269,38 +273,47 @@ export function TableOdds({ height, value: table }: { height?: number; value: Ta
   );
 }
 
-/** The newest odds, and the one prize that the purchase's signature protects. */
+/** The newest odds, and the prizes that the purchase's signature protects. */
 function PlayDetails({
   table,
   minStock,
+  signedCounts,
 }: {
   table: ReadonlySignal<Verified<PrizeTable>>;
   minStock: MinStock | null | undefined;
+  /** The remaining counts from which `minStock` follows. */
+  signedCounts: number[];
 }) {
   const { terms, remainingCounts } = table.value.value;
-  const topOutcome = minStock && terms.outcomes[minStock.outcomeIndex];
+  const protectedIndices = minStock ? listProtectedOutcomes(table.value.value, minStock) : [];
+  const topOutcomes = terms.outcomes.filter(
+    (_, index) => protectedIndices.includes(index) && signedCounts[index],
+  );
   const tiedOutcomes = terms.outcomes.filter(
     (outcome, index) =>
-      outcome !== topOutcome &&
-      outcome.weight === topOutcome?.weight &&
+      !protectedIndices.includes(index) &&
+      outcome.weight === topOutcomes[0]?.weight &&
       outcome.prize.type !== 'nothing' &&
       remainingCounts[index],
   );
+  const renderPrizes = (outcomes: TableOutcome[]) =>
+    outcomes.map(({ prize }, index) => (
+      <>
+        {index > 0 && ','} <TablePrizeLabel prize={prize} />
+      </>
+    ));
+  const isTied = topOutcomes.length > 1;
   return (
     <>
       <TableOdds {...table.value} />
-      {topOutcome && (
+      {topOutcomes.length > 0 && (
         <p class="small">
-          Top prize: <TablePrizeLabel prize={topOutcome.prize} />. If an earlier block has sold a
-          play that wins it, you pay only the fee. You pay in full if any other prize is gone before
-          your purchase
+          {isTied ? 'Top prizes:' : 'Top prize:'}
+          {renderPrizes(topOutcomes)}. If an earlier block has sold a play that wins{' '}
+          {isTied ? 'any of them' : 'it'}, you pay only the fee. You pay in full if any other prize
+          is gone before your purchase
           {tiedOutcomes.length > 0 && ', even one that is as rare:'}
-          {tiedOutcomes.map(({ prize }, index) => (
-            <>
-              {index > 0 && ','} <TablePrizeLabel prize={prize} />
-            </>
-          ))}
-          .
+          {renderPrizes(tiedOutcomes)}.
         </p>
       )}
     </>
@@ -314,6 +327,7 @@ interface PlayFormProps {
 }
 
 function PlayForm({ index, table: verifiedTable, suppliedCount }: PlayFormProps) {
+  const { monitor } = useExplorer();
   const [table, latestTable] = [verifiedTable.value, useLatest(verifiedTable)];
   if (suppliedCount === 0)
     return (
@@ -331,15 +345,22 @@ function PlayForm({ index, table: verifiedTable, suppliedCount }: PlayFormProps)
     );
 
   function createRequest(values: FormData, signer: number): TransactionRequest {
-    const operation = buildPlay(
-      index,
-      table,
-      signer,
-      readCount(values, 'Number of plays', 1, maxCount),
-    );
+    const operation = {
+      ...buildPlay(index, table, signer, readCount(values, 'Number of plays', 1, maxCount)),
+      minStock: findTopPrizeStock(
+        table,
+        getProtocolVersion(monitor.state.peek()?.summary ?? { extension: null }),
+      ),
+    };
     return {
       createSteps: () => [{ signer, operation }],
-      details: <PlayDetails table={latestTable} minStock={operation.minStock} />,
+      details: (
+        <PlayDetails
+          table={latestTable}
+          minStock={operation.minStock}
+          signedCounts={table.remainingCounts}
+        />
+      ),
     };
   }
   return (

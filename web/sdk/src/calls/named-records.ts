@@ -1,6 +1,5 @@
 /** Reads copies of the records that a transaction depends on. */
 
-import type { Collection } from '../schema/collection.js';
 import { COIN, type HoldingKey } from '../schema/market.js';
 import { defineHoldingTable, MARKET_TABLES, type MarketTable } from '../schema/market-proofs.js';
 import { CHANNEL_TABLE, KEY_HISTORY_TABLE, type Table, TABLES } from '../schema/proofs.js';
@@ -9,6 +8,7 @@ import type { BodyDescription } from '../transaction/group.js';
 import { isReference, listIds } from '../transaction/references.js';
 import type { RecordByKind, Records } from '../transaction/simulated-state.js';
 import { Simulation } from '../transaction/simulation.js';
+import { discountExpiredGrants } from './grant-limit.js';
 import type { Reader } from './reader.js';
 import { fetchReservedCount } from './reservations.js';
 
@@ -57,6 +57,7 @@ export async function fetchSimulatedRecords(
   options: CallOptions,
 ): Promise<Records> {
   const records = await fetchRecords(reader, description, options);
+  await discountExpiredGrants(reader, description.steps, records, options);
   const trial = new Simulation(
     description,
     structuredClone(records),
@@ -68,9 +69,9 @@ export async function fetchSimulatedRecords(
     const { record } = await reader.findRecord(defineHoldingTable(asset), account, options);
     return { account, asset, balance: record?.balance ?? null };
   };
-  const fetchReservation = async ([id, { issuer }]: [number, Collection]) =>
-    records.reservedCounts.set(id, await fetchReservedCount(reader, id, issuer, options));
-  const sources = [...records.collection].filter(([id]) => trial.sourceCollections.has(id));
+  const fetchReservation = async (id: number) =>
+    records.reservedCounts.set(id, await fetchReservedCount(reader, id, options));
+  const sources = [...records.collection.keys()].filter((id) => trial.sourceCollections.has(id));
   [records.holdings] = await Promise.all([
     Promise.all(keys.map(fetchHolding)),
     Promise.all(sources.map(fetchReservation)),

@@ -1,19 +1,23 @@
 /** The editions that series have reserved, which the record of their collection does not count. */
 
 import { ClientError } from '../errors.js';
-import { MAX_PAGE_SIZE } from '../paged-list.js';
+import { defineList, defineRecord, U53 } from '../schema/codec.js';
 import type { PrizeTable } from '../schema/market.js';
 import { findRoot, MARKET_TABLES } from '../schema/market-proofs.js';
 import { COLLECTION_TABLE } from '../schema/proofs.js';
+import { Semaphore } from '../semaphore.js';
 import type { CallOptions } from '../timing.js';
-import { UnverifiedReader } from '../unverified.js';
 import type { Verified } from '../verify/proofs.js';
 import type { Reader } from './reader.js';
 
 /** Maximum number of tables that are proven for one collection. */
-const MAX_PROVEN_TABLE_COUNT = 64;
-/** Maximum number of an issuer's open tables that are searched. */
-const MAX_LISTED_TABLE_COUNT = 5 * MAX_PAGE_SIZE;
+const MAX_PROVEN_TABLE_COUNT = 1000;
+/** Number of the newest tables that are searched if no node lists the series. */
+const MAX_SCANNED_TABLE_COUNT = 64;
+const CONCURRENT_READ_COUNT = 64;
+const RESERVING_SERIES = defineRecord<{ tables: number[] }>({
+  tables: defineList(U53, MAX_PROVEN_TABLE_COUNT),
+});
 
 /** Returns an upper bound on the number of items that the collection `id` can still mint or reserve. */
 export async function getMintableCount(
@@ -22,7 +26,7 @@ export async function getMintableCount(
   options: CallOptions,
 ): Promise<Verified<number>> {
   const { height, value } = await reader.getValue(COLLECTION_TABLE, id, options);
-  const reservedCount = await fetchReservedCount(reader, id, value.issuer, options);
+  const reservedCount = await fetchReservedCount(reader, id, options);
   return { height, value: Math.max(value.terms.supplyCap - value.mintedCount - reservedCount, 0) };
 }
 
@@ -33,12 +37,15 @@ export async function getMintableCount(
 export async function fetchReservedCount(
   reader: Reader,
   collection: number,
-  issuer: number,
   options: CallOptions,
 ): Promise<number> {
-  const ids = await listCandidateTables(reader, collection, issuer, options);
+  const permits = new Semaphore(CONCURRENT_READ_COUNT);
+  const readTable = async (id: number) => {
+    const releasePermit = await permits.acquirePermit(options.signal);
+    return reader.findRecord(MARKET_TABLES.table, id, options).finally(releasePermit);
+  };
   const lookups = await Promise.all(
-    ids.map((id) => reader.findRecord(MARKET_TABLES.table, id, options)),
+    (await listCandidateTables(reader, collection, options)).map(readTable),
   );
   return lookups.reduce(
     (sum, { record }) => sum + (record ? countReservedItems(record, collection) : 0),
@@ -57,30 +64,30 @@ function countReservedItems(
   }, 0);
 }
 
-/** Returns the tables that an index names, or without one the newest tables of the chain. */
+/** Returns the tables that a node names, or else the newest tables of the chain. */
 async function listCandidateTables(
   reader: Reader,
   collection: number,
-  creator: number,
   { signal }: CallOptions,
 ): Promise<number[]> {
   const context = await reader.getRecentContext({ signal });
   const tableCount = findRoot(context, MARKET_TABLES.table)?.leafCount ?? 0;
   if (tableCount === 0) return [];
-  const filter = { creator, status: 'open', limit: MAX_PAGE_SIZE, signal } as const;
-  const ids = new Set<number>();
-  let listedCount = 0;
+  const path = `collections/${collection}/series`;
   try {
-    for await (const table of new UnverifiedReader(reader.view, reader.endpoints).listPrizeTables(
-      filter,
-    )) {
-      if (countReservedItems(table, collection) > 0) ids.add(table.id);
-      if (ids.size === MAX_PROVEN_TABLE_COUNT || ++listedCount === MAX_LISTED_TABLE_COUNT) break;
-    }
-    return [...ids];
+    const { tables } = await reader.endpoints.readWithFailover(
+      (node, attemptSignal) =>
+        node.fetchJson(
+          RESERVING_SERIES,
+          { path, query: reader.view.getReadQuery() },
+          attemptSignal,
+        ),
+      { signal },
+    );
+    return [...new Set(tables)];
   } catch (error) {
     if (!(error instanceof ClientError)) throw error;
-    const length = Math.min(tableCount, MAX_PROVEN_TABLE_COUNT);
+    const length = Math.min(tableCount, MAX_SCANNED_TABLE_COUNT);
     return Array.from({ length }, (_, index) => tableCount - 1 - index);
   }
 }

@@ -40,6 +40,7 @@ import {
 } from './precheck.js';
 import { checkPendingRecoveries } from './pending-recoveries.js';
 import type { Reader } from './reader.js';
+import { adaptMinStocks, hasTiedPrizes } from './tied-prizes.js';
 
 /** Settings of a new transaction. */
 export type SignOptions = BodyOptions & PartyOptions & CallOptions;
@@ -93,8 +94,9 @@ export class Sender {
   async quoteSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Quote> {
     // A caller can quote a transaction with the options that will execute it.
     options = copyOptions(options, EXECUTE_OPTION_KEYS);
-    const plan = createPlan(steps, options);
+    let plan = createPlan(steps, options);
     options = { ...options, ...copyPreconditionOptions(options) };
+    if (hasTiedPrizes(plan)) plan = await adaptMinStocks(this.reader, plan, options);
     if (needsVersionRead(plan, options)) options = await this.#addItemVersions(plan, options);
     options.itemVersions = addOwnListings(this.reader.view.keys.chainId, options);
     const context = await this.#getContext(options);
@@ -235,7 +237,10 @@ export class Sender {
       options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
     const buildBody = async (itemVersions: SignOptions['itemVersions']) => {
       const context = await this.#getContext(options, validityMs / MIN_VALIDITY_TO_AGE_RATIO);
-      const body = createBody(plan, context, { ...options, itemVersions });
+      const chainPlan = hasTiedPrizes(plan)
+        ? await adaptMinStocks(this.reader, plan, options)
+        : plan;
+      const body = createBody(chainPlan, context, { ...options, itemVersions });
       // A precheck reads the draws, whose close times then limit the expiry.
       await Promise.all([
         checkBody(body, parties),

@@ -26,8 +26,9 @@ import {
   type TableTerms,
 } from './market.js';
 
-/** A lower bound on the remaining count of one outcome of a series. */
+/** A lower bound on the stock of a series. `listProtectedOutcomes` returns the outcomes that count. */
 export interface MinStock {
+  /** From protocol version 5, an index plus 128 stands for every prize with that outcome's weight. */
   outcomeIndex: number;
   count: number;
 }

@@ -2,6 +2,7 @@
 
 import { utf8ToBytes } from '@noble/hashes/utils.js';
 import { countPrizes, filterRules } from '../draw.js';
+import { LATEST_PROTOCOL_VERSION } from '../protocol-version.js';
 import type { Prices } from '../schema/chain.js';
 import { encodeValue, MAX_U64 } from '../schema/codec.js';
 import type { DrawRule } from '../schema/draw.js';
@@ -61,6 +62,8 @@ export interface PriceContext {
   height: number;
   roundIntervalMs: number;
   prices: Prices;
+  /** Default: the latest. */
+  protocolVersion?: number;
   /**
    * If set, the default maximum fee follows these prices, and covers a distant expiry at any height. It
    * is part of the ID that a repeated call must reproduce, so no release may change its formula.
@@ -104,19 +107,13 @@ export function quoteBody(
   draws?: DrawRules,
   meteredBytes = 0,
 ): Quote {
-  const { prices, fixedPrices } = context;
-  const maxPrices = {
-    spaceUnit: PRICE_MARGINS.spaceUnit * (fixedPrices ?? prices).spaceUnit,
-    stateByte: PRICE_MARGINS.stateByte * (fixedPrices ?? prices).stateByte,
-  };
-  const height = fixedPrices ? 0 : context.height;
-  const maxFee = computeFee(
-    { ...body, maxFee: MAX_U64 },
-    { ...context, height, prices: maxPrices },
-    fixedPrices
-      ? sumOverOperations(body, measureMeteredLimit)
-      : getMaxMeteredBytes(body, context.knownTables),
-  );
+  const maxFee = context.fixedPrices
+    ? computeFixedMaxFee(body, context.roundIntervalMs, context.fixedPrices)
+    : computeFee(
+        { ...body, maxFee: MAX_U64 },
+        { ...context, prices: addPriceMargins(context.prices) },
+        getMaxMeteredBytes(body, context.knownTables),
+      );
   return {
     fee: computeFee({ ...body, maxFee }, context, meteredBytes, draws),
     maxFee,
@@ -124,15 +121,37 @@ export function quoteBody(
   };
 }
 
+function addPriceMargins({ spaceUnit, stateByte }: Prices): Prices {
+  return {
+    spaceUnit: PRICE_MARGINS.spaceUnit * spaceUnit,
+    stateByte: PRICE_MARGINS.stateByte * stateByte,
+  };
+}
+
+/** It has the formula of protocol version 4, unless that misses the base fee of version 5. */
+function computeFixedMaxFee(body: TransactionBody, roundIntervalMs: number, basePrices: Prices) {
+  const computeLimit = (protocolVersion: number, prices: Prices) =>
+    computeFee(
+      { ...body, maxFee: MAX_U64 },
+      { height: 0, roundIntervalMs, prices, protocolVersion },
+      sumOverOperations(body, measureMeteredLimit),
+    );
+  const maxFee = computeLimit(4, addPriceMargins(basePrices));
+  return maxFee >= computeLimit(5, basePrices)
+    ? maxFee
+    : computeLimit(5, addPriceMargins(basePrices));
+}
+
 function computeFee(
   body: TransactionBody,
-  { height, roundIntervalMs, prices }: PriceContext,
+  { height, roundIntervalMs, prices, protocolVersion = LATEST_PROTOCOL_VERSION }: PriceContext,
   meteredBytes: number,
   draws?: DrawRules,
 ): bigint {
   const sizeBytes =
     measureTransaction(body) +
     measureGroupSurcharge(body) +
+    (protocolVersion >= 5 ? measurePrizeSurcharge(body) : 0) +
     sumOverOperations(body, measureSettlement);
   const freeDistance = Math.max(
     Math.floor((getDefaultExpiryDistance(roundIntervalMs) * 5) / 4),
@@ -165,6 +184,18 @@ function measureGroupSurcharge(body: TransactionBody): number {
   return (
     SPACE_UNIT_BYTES * operations.length + (SPACE_UNIT_BYTES - SIGNATURE_BYTES) * cosigners.length
   );
+}
+
+/** Returns the bytes with which each item prize after the first costs a unit of space. */
+function measurePrizeSurcharge(body: TransactionBody): number {
+  const prizeCount = sumOverOperations(body, (operation) => {
+    if (operation.type === 'create_draw')
+      return operation.prizes.filter(({ type }) => type === 'item').length;
+    return operation.type === 'create_table'
+      ? operation.outcomes.filter(({ prize }) => prize.type === 'item').length
+      : 0;
+  });
+  return SPACE_UNIT_BYTES * Math.max(prizeCount - 1, 0);
 }
 
 function sumOverOperations(

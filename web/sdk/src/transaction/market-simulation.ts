@@ -1,6 +1,8 @@
 /** The ledger's rules for market operations and scoped keys, in the order of its checks. */
 
-import { countUnsoldPlays } from '../prize-table.js';
+import { getNextExpiryStatus } from '../expiry.js';
+import { countUnsoldPlays, listProtectedOutcomes, sumStock } from '../prize-table.js';
+import { getProtocolVersion } from '../protocol-version.js';
 import { coversItem, findListing } from '../sale.js';
 import { MAX_SHARE_PPM } from '../schema/collection.js';
 import type { Listing } from '../schema/listing.js';
@@ -118,10 +120,16 @@ function checkAsset(state: SimulatedState, asset: number): void {
 }
 
 function checkExpiry(
-  { nextTimestampMs }: SimulatedState,
+  { block, nextTimestampMs }: SimulatedState,
   { expiryTimeMs }: Pick<Listing, 'expiryTimeMs'>,
 ): void {
-  if ((expiryTimeMs ?? Infinity) > nextTimestampMs) return;
+  const status = getNextExpiryStatus(expiryTimeMs, block);
+  if (status === 'unexpired') return;
+  if (status === 'suspended' && getProtocolVersion(block) >= 5)
+    throw new Rejection(
+      'sales_suspended',
+      `expiryTimeMs ${expiryTimeMs ?? 0} has passed by the chain's unconfirmed time`,
+    );
   throw new Rejection(
     'expiry_time_passed',
     `expiryTimeMs is ${expiryTimeMs ?? 0}; the next block's time is at least ${nextTimestampMs}`,
@@ -221,11 +229,11 @@ function buyPlays(state: SimulatedState, player: number, operation: OperationOf<
       'sold_out',
       `the stock of table ${id} is ${countUnsoldPlays(table)}, and the purchase needs ${count}`,
     );
-  const stockCount = table.remainingCounts[minStock?.outcomeIndex ?? 0] ?? 0;
+  const stockCount = minStock ? sumStock(table, minStock, getProtocolVersion(state.block)) : 0;
   if (minStock && stockCount < minStock.count)
     throw new Rejection(
       'stock_below_minimum',
-      `the stock of outcome ${minStock.outcomeIndex} of table ${id} is ${stockCount}, below minStock ${minStock.count}`,
+      `the stock of outcomes [${listProtectedOutcomes(table, minStock).join(', ')}] of table ${id} is ${stockCount}, below minStock ${minStock.count}`,
     );
   state.checkPayment(
     `the price of the plays of table ${id}`,

@@ -1,5 +1,6 @@
 /** Predicts why nodes would not accept a transaction, from copies of the records that it names. */
 
+import { getNextExpiryStatus } from '../expiry.js';
 import type { Hex } from '../schema/codec.js';
 import type { ChainParameters } from '../schema/genesis.js';
 import { findExtension, type ScopedKey, type TransactionBody } from '../schema/transaction.js';
@@ -7,7 +8,7 @@ import { getCloseToleranceMs } from './close-times.js';
 import { getMaxExpiryDistance, type PriceContext, quoteBody } from './fees.js';
 import { type BodyDescription, formatSigner, listSigners } from './group.js';
 import { isReference } from './references.js';
-import type { Records } from './simulated-state.js';
+import type { FinalBlock, Records } from './simulated-state.js';
 
 /** Why nodes would refuse a transaction. `code` is that of the HTTP API. */
 export interface PredictedRefusal {
@@ -23,7 +24,7 @@ export type KeyCheck = (signerIndex: number, publicKey: Hex) => boolean;
 export function findRefusal(
   body: TransactionBody,
   records: Records,
-  context: PriceContext & { timestampMs: number },
+  context: PriceContext & FinalBlock,
   checkKey: KeyCheck,
 ): PredictedRefusal | undefined {
   const createRefusal = (code: PredictedRefusal['code'], message: string) => ({
@@ -40,15 +41,8 @@ export function findRefusal(
       return createRefusal('invalid_signature', `the signature is not that of ${name}`);
     }
   }
-  if (
-    scopedKey &&
-    !isGrantValid(records, body.sender, scopedKey, context.timestampMs + context.roundIntervalMs)
-  ) {
-    return createRefusal(
-      'invalid_signature',
-      `grant ${scopedKey.grant} has ended, or is not one of account ${body.sender} for the key ${scopedKey.publicKey}`,
-    );
-  }
+  const grantFault = scopedKey && findGrantFault(records, body.sender, scopedKey, context);
+  if (grantFault) return createRefusal('invalid_signature', grantFault);
   const maxExpiry = context.height + 1 + getMaxExpiryDistance(context.roundIntervalMs);
   if (body.expiry > maxExpiry) {
     const message = `expiry is ${body.expiry}; expected at most ${maxExpiry}`;
@@ -59,14 +53,23 @@ export function findRefusal(
   return createRefusal('fee_too_low', `maxFee ${body.maxFee} is below the fee ${fee}`);
 }
 
-function isGrantValid(records: Records, sender: number, key: ScopedKey, timeMs: number): boolean {
+/** Returns why `key` cannot sign for `sender` in the block after `block`. */
+function findGrantFault(
+  records: Records,
+  sender: number,
+  key: ScopedKey,
+  block: FinalBlock,
+): string | undefined {
   const grant = records.grant.get(key.grant);
-  return (
+  const isLive =
     grant?.account === sender &&
     grant.terms.publicKey === key.publicKey &&
-    timeMs < grant.terms.expiryTimeMs &&
-    key.grant >= (records.grantStatus.get(sender)?.minGrant ?? 0)
-  );
+    key.grant >= (records.grantStatus.get(sender)?.minGrant ?? 0);
+  const status = isLive ? getNextExpiryStatus(grant.terms.expiryTimeMs, block) : 'expired';
+  if (status === 'unexpired') return undefined;
+  return status === 'suspended'
+    ? `grant ${key.grant} is suspended: its expiry has passed by the chain's unconfirmed time`
+    : `grant ${key.grant} has ended, or is not one of account ${sender} for the key ${key.publicKey}`;
 }
 
 /** Finds a purchase that no node accepts at `timeMs`. A node keeps half the tolerance for forwarding it. */

@@ -95,6 +95,7 @@ fn execute_next_block(ledger: &mut Ledger, transactions: &[Transaction]) -> Exec
         chain_id: ChainId([0; 32]),
         height,
         timestamp_ms: height.0 * ROUND_INTERVAL_MS,
+        confirmed_time_ms: height.0 * ROUND_INTERVAL_MS,
         closing_time_ms: height.0 * ROUND_INTERVAL_MS,
         parent_closing_time_ms: (height.0 - 1) * ROUND_INTERVAL_MS,
         randomness: hash_bytes(&[&height.0.to_le_bytes()]),

@@ -35,7 +35,7 @@ impl SharedRecord for Offer {
 }
 
 impl SharedRecord for Grant {
-    const MAX_COUNT: u64 = MAX_GRANT_COUNT as u64;
+    const MAX_COUNT: u64 = MAX_GRANT_COUNT;
 
     fn get_state_bytes(&self) -> u64 {
         self.terms.get_record_bytes()

@@ -32,10 +32,16 @@ pub(crate) struct Indices {
     pub holdings: OrdMap<HoldingKey, u64>,
     /// The editions and units that tables may still mint. No value is 0.
     pub reservations: OrdMap<PrizeSource, u64>,
+    /// Each outcome of a series that has editions left, by collection.
+    pub edition_outcomes: OrdSet<(CollectionId, TableId, usize)>,
     pub closing_tables: OrdSet<TableId>,
     /// Each offer with its expiry time.
     pub offer_expiries: OrdSet<(u64, OfferId)>,
     pub grant_expiries: OrdSet<(u64, GrantId)>,
+    /// Each grant in the state, also if it has ended.
+    pub grants_by_account: OrdSet<(AccountId, GrantId)>,
+    /// The ID that the executing block has reused last.
+    pub last_reused_grant: Option<GrantId>,
 }
 
 type Savepoint = (Indices, SparseTable<AccountGrants>);
@@ -117,7 +123,9 @@ impl Market {
             indices.offer_expiries.insert((offer.terms.expiry_time_ms, OfferId(index)));
         }
         for (index, grant) in self.grants.iter_records() {
-            indices.grant_expiries.insert((grant.terms.expiry_time_ms, GrantId(index as u32)));
+            let id = GrantId(index as u32);
+            indices.grant_expiries.insert((grant.terms.expiry_time_ms, id));
+            indices.grants_by_account.insert((grant.account, id));
         }
         self.indices = indices;
     }
@@ -144,8 +152,21 @@ impl Indices {
             let reserved_count = self.reservations.entry(source).or_default();
             *reserved_count = reserved_count.saturating_add(unit_count);
         }
+        self.edition_outcomes.extend(iter_edition_outcomes(id, table));
         self.closing_tables.extend((table.status == TableStatus::Closing).then_some(id));
     }
+}
+
+/// Returns the entries of the `table` with `id` in [`Indices::edition_outcomes`].
+pub(crate) fn iter_edition_outcomes(
+    id: TableId,
+    table: &PrizeTable,
+) -> impl Iterator<Item = (CollectionId, TableId, usize)> {
+    let outcomes = table.terms.outcomes.iter().zip(&table.remaining_counts).enumerate();
+    outcomes.filter_map(move |(index, (outcome, &count))| match outcome.prize {
+        TablePrize::Edition(collection) if count > 0 => Some((collection, id, index)),
+        _ => None,
+    })
 }
 
 /// Returns what `table` has reserved: a series its editions, and any other the largest outcomes of

@@ -20,7 +20,7 @@ impl Ledger {
         version: RecordVersion,
         context: &BlockContext,
     ) -> Result<GrantId, Failure> {
-        let index = self.market.grants.push_record(Grant { account, terms: terms.clone() })?;
+        let id = self.insert_grant(Grant { account, terms: terms.clone() }, context)?;
         let record = self.market.account_grants.get_record(account);
         if record.version != version {
             return Err(Failure::VersionConflict);
@@ -29,15 +29,42 @@ impl Ledger {
         // Anybody could take the ID of an account that does not exist yet.
         terms.counterparties.iter().try_for_each(|&id| self.accounts.check_existence(id))?;
         if record.live_count >= MAX_LIVE_GRANT_COUNT {
-            return Err(Failure::GrantLimitExceeded);
+            let expired_id = self.find_replaceable_grant(account, record.min_grant, context);
+            self.remove_grant(expired_id.ok_or(Failure::GrantLimitExceeded)?);
         }
         self.market.account_grants.edit_record(account, |record| {
             record.live_count += 1;
-            record.created_count += 1;
+            record.created_count = record.created_count.saturating_add(1);
         });
-        let id = GrantId(index as u32);
         self.market.indices.grant_expiries.insert((terms.expiry_time_ms, id));
+        self.market.indices.grants_by_account.insert((account, id));
         Ok(id)
+    }
+
+    /// Returns the first to expire among the grants of `account` from `min_grant`, if the block of
+    /// `context` refuses it. A suspended one leaves too, or a fall of the timestamp would give the
+    /// account more valid grants than the limit.
+    fn find_replaceable_grant(
+        &self,
+        account: AccountId,
+        min_grant: GrantId,
+        context: &BlockContext,
+    ) -> Option<GrantId> {
+        if !context.version.replaces_expired_grants() {
+            return None;
+        }
+        let (expiry_time_ms, id) = (self.iter_grant_ids(account, min_grant))
+            .filter_map(|id| {
+                Some((self.market.grants.get_record(id.0.into())?.terms.expiry_time_ms, id))
+            })
+            .min()?;
+        has_expired(expiry_time_ms, context.get_latest_time_ms()).then_some(id)
+    }
+
+    /// Returns the IDs from `min_id` of the grants of `account` that are in the state.
+    fn iter_grant_ids(&self, account: AccountId, min_id: GrantId) -> impl Iterator<Item = GrantId> {
+        let bounds = (account, min_id)..=(account, GrantId(u32::MAX));
+        self.market.indices.grants_by_account.range(bounds).map(|&(_, id)| id)
     }
 
     /// A grant that has ended already can be revoked again, which still revokes the pending ones.
@@ -59,17 +86,24 @@ impl Ledger {
         });
     }
 
-    /// Ends all grants of `account` in constant time. Their records stay until they expire.
+    /// Ends all grants of `account`. Their records stay until they expire, unless they have a
+    /// reusable ID, which tells nothing about their order.
     pub(crate) fn end_grants(&mut self, account: AccountId) {
-        let min_grant = GrantId(self.market.grants.get_record_count() as u32);
+        let grant_count = self.market.grants.get_record_count();
+        let min_grant = GrantId(grant_count.min(FIRST_REUSABLE_GRANT.0.into()) as u32);
         if self.market.account_grants.get_record(account).live_count > 0 {
+            for id in Vec::from_iter(self.iter_grant_ids(account, FIRST_REUSABLE_GRANT)) {
+                self.remove_grant(id);
+            }
             (self.market.account_grants).edit_record(account, |record| {
                 (record.min_grant, record.live_count) = (min_grant, 0)
             });
         }
     }
 
+    /// Finishes the grants of a block.
     pub(crate) fn remove_expired_grants(&mut self, closing_time_ms: u64) {
+        self.market.indices.last_reused_grant = None;
         let expiries = &self.market.indices.grant_expiries;
         for id in list_expired_ids(expiries, closing_time_ms, MAX_GRANT_REMOVAL_COUNT) {
             self.remove_grant(id);
@@ -90,10 +124,16 @@ impl Ledger {
     #[inline]
     pub fn check_grant(&self, body: &TransactionBody, time_ms: u64) -> Result<(), Refusal> {
         let Some(key) = body.get_scoped_key() else { return Ok(()) };
-        (self.find_grant(body.sender, key))
-            .filter(|grant| !has_expired(grant.terms.expiry_time_ms, time_ms))
-            .map(drop)
-            .ok_or(Refusal::InvalidGrant { sender: body.sender, grant: key.grant })
+        let grant = key.grant;
+        let record = self.find_grant(body.sender, key);
+        let expiry_time_ms = record
+            .ok_or(Refusal::InvalidGrant { sender: body.sender, grant })?
+            .terms
+            .expiry_time_ms;
+        if has_expired(expiry_time_ms, time_ms) {
+            return Err(Refusal::GrantPastExpiry { grant, expiry_time_ms });
+        }
+        Ok(())
     }
 
     /// Applies the only operation of `body`, which the key of the valid grant `id` signs.
@@ -161,6 +201,7 @@ impl Ledger {
         let grant =
             self.market.grants.edit_row(id.0, Option::take).expect("the grant is in the state");
         self.market.indices.grant_expiries.remove(&(grant.terms.expiry_time_ms, id));
+        self.market.indices.grants_by_account.remove(&(grant.account, id));
         self.market.account_grants.edit_record(grant.account, |record| {
             // A partial ledger can hold the two records from different heights.
             record.live_count = record.live_count.saturating_sub((id >= record.min_grant).into());

@@ -1,6 +1,7 @@
 //! The rules of `docs/spec/market.md`.
 
 mod assets;
+mod grant_ids;
 mod grants;
 mod invariants;
 mod metering;

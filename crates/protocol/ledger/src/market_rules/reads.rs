@@ -81,6 +81,14 @@ impl Ledger {
         self.market.indices.reservations.get(&source).copied().unwrap_or(0)
     }
 
+    /// Returns the series that reserve editions of `collection`, ascending.
+    pub fn iter_reserving_series(&self, collection: CollectionId) -> impl Iterator<Item = TableId> {
+        let bounds = (collection, TableId(0), 0)..=(collection, TableId(u64::MAX), usize::MAX);
+        let mut last_id = None;
+        (self.market.indices.edition_outcomes.range(bounds))
+            .filter_map(move |&(_, id, _)| (last_id.replace(id) != Some(id)).then_some(id))
+    }
+
     /// Returns the prize table `id`, if it exists.
     pub fn get_table(&self, id: TableId) -> Option<PrizeTable> {
         self.market.tables.get_record(id.0).map(Arc::unwrap_or_clone)

@@ -60,14 +60,20 @@ impl Ledger {
     }
 }
 
-/// Fails if the block of `context` is at or past `expiry_time_ms` by either of its times.
+/// Fails unless the block of `context` accepts a record with `expiry_time_ms`.
 pub(super) fn check_expiry(
     expiry_time_ms: Option<u64>,
     context: &BlockContext,
 ) -> Result<(), Failure> {
+    let Some(expiry_time_ms) = expiry_time_ms else { return Ok(()) };
     let time_ms = context.get_latest_time_ms();
-    let is_unexpired = expiry_time_ms.is_none_or(|expiry_ms| !has_expired(expiry_ms, time_ms));
-    is_unexpired.then_some(()).ok_or(Failure::ExpiryTimePassed)
+    match ExpiryStatus::from_times(expiry_time_ms, time_ms, context.confirmed_time_ms) {
+        ExpiryStatus::Unexpired => Ok(()),
+        ExpiryStatus::Suspended if context.version.has_final_expiries() => {
+            Err(Failure::SalesSuspended)
+        }
+        ExpiryStatus::Suspended | ExpiryStatus::Expired => Err(Failure::ExpiryTimePassed),
+    }
 }
 
 /// Fails unless an operation has `signed` the asset and the amount that the state has `expected`.

@@ -7,7 +7,7 @@ use dervanta_crypto::Hash;
 use dervanta_types::*;
 
 use crate::balances::Counterparty;
-use crate::market::list_reservations;
+use crate::market::{iter_edition_outcomes, list_reservations};
 use crate::{Ledger, TraceEvent};
 
 impl Ledger {
@@ -82,6 +82,10 @@ impl Ledger {
             TablePrize::Edition(collection) => {
                 if is_series {
                     self.release_supply(PrizeSource::Collection(collection), 1);
+                    if table.remaining_counts[outcome_index] == 0 {
+                        let entry = (collection, play.table, outcome_index);
+                        self.market.indices.edition_outcomes.remove(&entry);
+                    }
                 }
                 let item = self.append_editions(collection, 1, play.recipient);
                 Some(Prize::Item(item.expect("the play has reserved an ID")))
@@ -91,6 +95,9 @@ impl Ledger {
 
     fn return_stock(&mut self, id: TableId) {
         let table = self.load_table(id).expect("no table is removed");
+        for entry in iter_edition_outcomes(id, &table) {
+            self.market.indices.edition_outcomes.remove(&entry);
+        }
         for (prize, count) in table.iter_stock() {
             match prize {
                 TablePrize::Nothing => {}

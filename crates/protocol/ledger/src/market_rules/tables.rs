@@ -8,6 +8,7 @@ use super::sales::check_payment;
 use crate::Ledger;
 use crate::balances::Counterparty;
 use crate::execution::BlockScope;
+use crate::market::iter_edition_outcomes;
 use crate::tree::MAX_LEAF_COUNT;
 
 /// A block pays for fewer than 2^32 bytes of items, so with this many IDs left its plays get theirs.
@@ -29,6 +30,8 @@ impl Ledger {
             TableKind::FixedOdds => (terms.list_sources().into_iter())
                 .try_for_each(|(source, _)| self.check_issuance(creator, source, 0))?,
         }
+        let table = self.load_table(id)?;
+        self.market.indices.edition_outcomes.extend(iter_edition_outcomes(id, &table));
         Ok(id)
     }
 
@@ -45,9 +48,8 @@ impl Ledger {
         if !table.has_stock(count) {
             return Err(Failure::SoldOut);
         }
-        if min_stock.is_some_and(|MinStock { outcome_index, count }| {
-            table.remaining_counts.get(usize::from(outcome_index)).copied().unwrap_or(0) < count
-        }) {
+        let version = scope.context.version;
+        if min_stock.is_some_and(|stock| stock.sum_stock(&table, version) < stock.count.into()) {
             return Err(Failure::StockBelowMinimum);
         }
         let multiply_count = |value: u64| u128::from(value) * u128::from(count);

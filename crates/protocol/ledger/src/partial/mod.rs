@@ -12,7 +12,7 @@ use crate::admission::Offer;
 use crate::draws::Draws;
 use crate::market::Market;
 use crate::table::{Layout, Table};
-use crate::{BlockContext, Ledger, TraceEvent};
+use crate::{BlockContext, Ledger, Refusal, TraceEvent};
 
 /// Some records of a state, by their IDs.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -84,8 +84,8 @@ impl Totals {
 pub struct BlockTimes {
     /// [`BlockContext::timestamp_ms`].
     pub timestamp_ms: u64,
-    /// [`BlockContext::closing_time_ms`] of the block and of its parent.
-    pub closing_time_ms: u64,
+    /// [`BlockContext::confirmed_time_ms`], and the closing time of the block and of its parent.
+    pub confirmed_time_ms: u64,
 }
 
 /// A transaction that a [`PartialLedger`] has run.
@@ -127,10 +127,12 @@ impl PartialLedger {
         Self(ledger)
     }
 
-    /// Charges the fee of the well-formed `body` and applies it, whatever its expiry and signatures
-    /// are. Its maximum fee limits only the metered fee, since nodes refuse one below the rest. After a failure, the ledger keeps the writes that preceded it.
+    /// Charges the fee of the well-formed `body` and applies it by the rules of `version`, whatever
+    /// its expiry and signatures are. Its maximum fee limits only the metered fee, since nodes refuse
+    /// one below the rest. After a failure, the ledger keeps the writes that preceded it.
     pub fn simulate_body(
         &mut self,
+        version: ProtocolVersion,
         parameters: &Parameters,
         times: BlockTimes,
         body: &TransactionBody,
@@ -138,11 +140,12 @@ impl PartialLedger {
         // The chain ID and the randomness determine only the new versions of records.
         let context = &BlockContext {
             chain_id: ChainId([0; 32]),
-            version: ProtocolVersion::LATEST,
+            version,
             height: self.0.height.get_next(),
             timestamp_ms: times.timestamp_ms,
-            closing_time_ms: times.closing_time_ms,
-            parent_closing_time_ms: times.closing_time_ms,
+            confirmed_time_ms: times.confirmed_time_ms,
+            closing_time_ms: times.confirmed_time_ms,
+            parent_closing_time_ms: times.confirmed_time_ms,
             randomness: Hash::ZERO,
             fee_recipient: body.sender,
             parameters,
@@ -212,8 +215,13 @@ impl PartialLedger {
         for signer in body.iter_signers().filter_map(Cosigner::get_account) {
             ledger.accounts.check_existence(signer)?;
         }
-        if ledger.check_grant(body, context.get_latest_time_ms()).is_err() {
-            return Err(Failure::UnknownGrant);
+        match ledger.check_grant(body, context.get_latest_time_ms()) {
+            Err(Refusal::GrantPastExpiry { expiry_time_ms, .. })
+                if !has_expired(expiry_time_ms, context.confirmed_time_ms) =>
+            {
+                return Err(Failure::SalesSuspended);
+            }
+            result => result.map_err(|_| Failure::UnknownGrant)?,
         }
         let (payer, usage) =
             (body.get_payer(), ledger.measure_usage(context.version, context.parameters, body));

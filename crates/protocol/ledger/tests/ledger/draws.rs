@@ -153,12 +153,17 @@ fn purchase_that_missed_the_close_gets_a_failure_receipt_but_is_not_accepted_aga
     let purchase = build_transaction(1, 9, 0, build_ticket_purchase(0, 1));
     let id = purchase.body.compute_id(&CHAIN_ID);
     let is_accepted = |Fixture { ledger, parameters, .. }: &Fixture, now_ms| {
-        ledger.check_submission(parameters, &id, &purchase, now_ms).is_ok()
+        ledger.check_submission(ProtocolVersion::LATEST, parameters, &id, &purchase, now_ms).is_ok()
     };
     assert!(is_accepted(&fixture, 11_500) && !is_accepted(&fixture, 11_501));
     fixture.execute_block_at(13_000, &[]);
     assert!(!is_accepted(&fixture, 14_000));
-    assert!(fixture.ledger.check_transaction(&fixture.parameters, &id, &purchase).is_ok());
+    assert!(
+        fixture
+            .ledger
+            .check_transaction(fixture.get_rules(), &fixture.parameters, &id, &purchase)
+            .is_ok()
+    );
     assert_eq!(fixture.execute_transactions(&[purchase]), [Outcome::Failed(Failure::DrawNotOpen)]);
 }
 

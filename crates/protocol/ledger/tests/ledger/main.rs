@@ -10,7 +10,6 @@ mod formats;
 mod groups;
 mod growth;
 mod keys;
-mod known_issues;
 mod listing_sequences;
 mod market;
 mod migration;

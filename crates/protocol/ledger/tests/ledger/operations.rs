@@ -34,8 +34,13 @@ fn failed_operation_reports_first_failed_check_and_only_pays_fee() {
         (0, build_draw(1, 5, 9, &[one_coin])),
         (0, cancel_draw(2)),
     ]);
-    let mut fee_only = initial.clone();
-    fee_only.execute_operations(&[(0, build_transfer(0, 0))]);
+    let pay_fee = |operation: &Operation| {
+        let body = build_transaction(0, 0, 0, operation.clone()).body;
+        let unit_count = 1 + body.count_surcharged_prizes(initial.get_rules()) as usize;
+        let mut fixture = initial.clone();
+        fixture.execute_operations(&vec![(0, build_transfer(0, 0)); unit_count]);
+        fixture
+    };
     let get_roots = |fixture: &Fixture| {
         let summary = fixture.ledger.get_summary();
         (summary.accounts, summary.items, summary.draws)
@@ -77,7 +82,7 @@ fn failed_operation_reports_first_failed_check_and_only_pays_fee() {
         let mut fixture = initial.clone();
         let outcomes = fixture.execute_operations(&[(0, operation.clone())]);
         assert_eq!(outcomes, [Outcome::Failed(expected_failure)], "{operation:?}");
-        assert_eq!(get_roots(&fixture), get_roots(&fee_only), "{operation:?}");
+        assert_eq!(get_roots(&fixture), get_roots(&pay_fee(&operation)), "{operation:?}");
     }
 }
 

@@ -227,6 +227,7 @@ impl TestChain {
             chain_id,
             height,
             timestamp_ms: height.0,
+            confirmed_time_ms: height.0,
             closing_time_ms: height.0,
             parent_closing_time_ms: height.0 - 1,
             randomness,

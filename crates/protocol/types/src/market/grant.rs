@@ -7,8 +7,11 @@ use utoipa::ToSchema;
 use crate::encoding::deserialize_bounded_list;
 use crate::{AccountId, Amount, AssetId, CollectionId, Failure, GrantId, RecordVersion};
 
-/// Number of grant IDs. The complement of each is a queue index above those of the accounts.
-pub const MAX_GRANT_COUNT: u32 = 1 << 31;
+/// Number of grant IDs from protocol version 5.
+pub const MAX_GRANT_COUNT: u64 = 1 << u32::BITS;
+/// Protocol version 4 assigns the lower IDs only. From version 5, the others are used again once
+/// all have been assigned.
+pub const FIRST_REUSABLE_GRANT: GrantId = GrantId(1 << 31);
 /// Maximum length of each list in [`GrantTerms`].
 pub const MAX_GRANT_LIST_LENGTH: usize = 16;
 /// Maximum of [`AccountGrants::live_count`]. Nodes queue each grant against the same balance.
@@ -114,11 +117,12 @@ pub struct Grant {
 pub struct AccountGrants {
     /// The value that a new grant must state. Each revocation replaces it.
     pub version: RecordVersion,
-    /// The account's grants with a lower ID have ended, even if they are still in the state.
+    /// The account's grants with a lower ID have ended, even if they are still in the state. It
+    /// is at most 2^31.
     pub min_grant: GrantId,
     /// Number of its other grants in the state.
     pub live_count: u32,
-    /// Number of grants that it has ever created.
+    /// Number of grants that it has ever created, up to 2^32 - 1.
     pub created_count: u32,
 }
 

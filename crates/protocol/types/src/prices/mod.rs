@@ -9,8 +9,8 @@ use utoipa::ToSchema;
 pub use self::market::*;
 use crate::{
     Amount, AtomicGroup, CollectionTerms, DrawId, DrawRule, DrawTerms, Height, MAX_EXPIRY_DISTANCE,
-    MAX_PURCHASE_COUNT, Operation, Parameters, Precondition, Prize, TransactionBody,
-    find_account_limit,
+    MAX_PURCHASE_COUNT, MarketOperation, Operation, Parameters, Precondition, Prize,
+    ProtocolVersion, TablePrize, TransactionBody, find_account_limit,
 };
 
 /// Neither price exceeds this multiple of its base.
@@ -73,8 +73,10 @@ impl Prices {
 /// The resources for which a transaction pays.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Usage {
-    /// Size of the signed transaction, with a surcharge for a group and for later settlement.
+    /// Size of the signed transaction, with a surcharge for a group, item prizes and later settlement.
     pub size_bytes: u64,
+    /// The result of [`TransactionBody::count_surcharged_prizes`], which `size_bytes` includes.
+    pub prize_count: u64,
     /// Size of its entry in the replay set, or 0 if it expires within the free distance.
     pub replay_bytes: u64,
     /// Size of the records that it creates.
@@ -96,16 +98,34 @@ impl TransactionBody {
         (self.get_group().map_or(0, measure_group) + self.get_market_surcharge()) as usize
     }
 
-    /// Returns what the transaction uses in the block at `height`. `ticket_bytes` is an upper bound,
-    /// since [`Self::measure_ticket_bytes`] needs the draws.
-    pub fn measure_usage(&self, parameters: &Parameters, height: Height) -> Usage {
+    /// Returns the number of item prizes after the first, if a block of `version` counts each like a
+    /// further operation. They are no part of the weight, which batches state in every version.
+    pub fn count_surcharged_prizes(&self, version: ProtocolVersion) -> u64 {
+        if !version.surcharges_item_prizes() {
+            return 0;
+        }
+        self.iter_operations().map(Operation::count_item_prizes).sum::<u64>().saturating_sub(1)
+    }
+
+    /// Returns what the transaction uses in the block with `version` and `height`. `ticket_bytes` is
+    /// an upper bound, since [`Self::measure_ticket_bytes`] needs the draws.
+    pub fn measure_usage(
+        &self,
+        parameters: &Parameters,
+        version: ProtocolVersion,
+        height: Height,
+    ) -> Usage {
         let distance = self.expiry.0.saturating_sub(height.0);
         let is_long_lived = distance > parameters.get_free_expiry_distance();
         let new_channels = (self.get_preconditions().iter())
             .filter(|precondition| matches!(precondition, Precondition::Channel { number: 0, .. }));
         let operation_bytes: u64 = self.iter_operations().map(Operation::get_state_bytes).sum();
+        // Only a new record has prizes, so a trade skips their count.
+        let prize_count =
+            if operation_bytes > 0 { self.count_surcharged_prizes(version) } else { 0 };
         Usage {
-            size_bytes: self.get_weight() as u64,
+            size_bytes: self.get_weight() as u64 + SPACE_UNIT_BYTES * prize_count,
+            prize_count,
             replay_bytes: if is_long_lived { REPLAY_STATE_BYTES } else { 0 },
             state_bytes: operation_bytes + CHANNEL_STATE_BYTES * new_channels.count() as u64,
             ticket_bytes: MAX_PURCHASE_STATE_BYTES
@@ -140,6 +160,20 @@ fn measure_group(group: &AtomicGroup) -> u64 {
 }
 
 impl Operation {
+    /// Returns the number of items that the operation escrows for a draw or a table.
+    fn count_item_prizes(&self) -> u64 {
+        let count = match (self.get_draw_terms(), self.get_market_operation()) {
+            (Some((terms, _)), _) => {
+                terms.prizes.iter().filter(|prize| matches!(prize, Prize::Item(_))).count()
+            }
+            (_, Some(MarketOperation::CreateTable(terms))) => (terms.outcomes.iter())
+                .filter(|outcome| matches!(outcome.prize, TablePrize::Item(_)))
+                .count(),
+            _ => 0,
+        };
+        count as u64
+    }
+
     /// Returns the size of the records that the operation pays for.
     pub fn get_state_bytes(&self) -> u64 {
         match self {

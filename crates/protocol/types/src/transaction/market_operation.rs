@@ -124,15 +124,6 @@ pub struct PlayRequest {
     pub min_stock: Option<MinStock>,
 }
 
-/// A lower bound on the remaining count of one outcome, such as the top prize.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct MinStock {
-    /// Index into the table's outcomes.
-    pub outcome_index: u8,
-    /// The least remaining count that the player accepts.
-    pub count: u32,
-}
-
 impl MarketOperation {
     pub(crate) fn get_purchase(&self) -> Option<(DrawId, u32)> {
         let Self::BuyTickets { draw, ticket_count, .. } = *self else { return None };

@@ -1,7 +1,7 @@
 //! The routes that read the market's records. Each proves an absence too.
 
 use axum::extract::State;
-use dervanta_types::market_api::MarketRecordResponse;
+use dervanta_types::market_api::{MarketRecordResponse, ReservingSeries};
 use dervanta_types::*;
 use utoipa_axum::routes;
 
@@ -19,6 +19,7 @@ pub(super) fn build_market_record_router() -> ApiRouter {
         .routes(routes!(get_asset))
         .routes(routes!(get_holding))
         .routes(routes!(get_prize_table))
+        .routes(routes!(list_reserving_series))
         .routes(routes!(get_offer))
         .routes(routes!(get_grant))
         .routes(routes!(get_grant_status))
@@ -80,6 +81,23 @@ async fn get_prize_table(
     PathValue(id): PathValue<TableId>,
 ) -> RecordResult<PrizeTable> {
     read_market_record(request, move |market, read| market.read_table(id, read)).await
+}
+
+/// Lists the series that reserve editions of a collection. Their `remaining_counts` are not mintable.
+#[utoipa::path(
+    get,
+    path = "/v1/collections/{index}/series",
+    tag = "state",
+    params(("index" = CollectionId, Path), FreshnessOptions),
+    responses((status = 200, body = ReservingSeries), StateErrors)
+)]
+async fn list_reserving_series(
+    State(context): ContextState,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    PathValue(id): PathValue<CollectionId>,
+) -> JsonResult<ReservingSeries> {
+    let read = move |backend: &Backend, access| backend.market.read_reserving_series(id, access);
+    read_record(&context, options, false, read).await
 }
 
 /// Returns an offer, unless it is filled or refunded.

@@ -228,7 +228,8 @@ impl Mempool {
             return Err(self.head.create_error(ErrorCode::NotSynced, message));
         }
         let now_ms = self.head.get_clock().get_unix_time_ms();
-        let charge = (state.ledger.check_submission(parameters, &id, transaction, now_ms))
+        let version = state.get_next_rules();
+        let charge = (state.ledger.check_submission(version, parameters, &id, transaction, now_ms))
             .map_err(|refusal| self.create_refusal_error(basis, &refusal))?;
         let Charge { payer, fee, balance } = charge;
         let total_fee = pending.sum_fees(transaction.body.get_queue_index()) + u128::from(fee.0);
@@ -262,7 +263,9 @@ impl Mempool {
             Refusal::AlreadyDecided => ErrorCode::InvalidRequest,
             Refusal::ExpiryTooFar { .. } | Refusal::ReplaySetFull(_) => ErrorCode::ExpiryTooFar,
             Refusal::UnknownSender(_) => ErrorCode::UnknownSender,
-            Refusal::InvalidGrant { .. } => ErrorCode::InvalidSignature,
+            Refusal::InvalidGrant { .. } | Refusal::GrantPastExpiry { .. } => {
+                ErrorCode::InvalidSignature
+            }
             Refusal::FeeTooLow { .. } => ErrorCode::FeeTooLow,
             Refusal::InsufficientBalance { .. } => ErrorCode::InsufficientFee,
         };

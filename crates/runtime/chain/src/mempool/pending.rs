@@ -38,7 +38,8 @@ impl PendingEntry {
     fn compute_charge(&self, id: &TransactionId, state: &State) -> Option<Charge> {
         let (ledger, body) = (&state.ledger, &self.transaction.body);
         ledger.check_grant(body, state.tip.timestamp_ms).ok()?;
-        let charge = ledger.check_transaction(state.get_parameters(), id, &self.transaction).ok();
+        let (version, parameters) = (state.get_next_rules(), state.get_parameters());
+        let charge = ledger.check_transaction(version, parameters, id, &self.transaction).ok();
         charge.filter(|_| !ledger.get_key_records().has_stale_signer(body, self.key_height))
     }
 }

@@ -25,6 +25,16 @@ impl MarketSource for ProofService {
         self.read_optional_record(id, read, Ledger::get_table, Ledger::prove_table)
     }
 
+    fn read_reserving_series(
+        &self,
+        id: CollectionId,
+        access: Access,
+    ) -> ReadResult<ReservingSeries> {
+        let state = self.read_loaded_state(access)?;
+        let tables = state.ledger.iter_reserving_series(id).take(MAX_RESERVING_SERIES_COUNT);
+        Ok(ReservingSeries { height: state.tip.height, tables: tables.collect() })
+    }
+
     fn read_offer(&self, id: OfferId, read: RecordRead) -> MarketResult<Offer> {
         self.read_optional_record(id, read, Ledger::get_offer, Ledger::prove_offer)
     }

@@ -341,8 +341,12 @@ async fn drops_the_newest_transactions_that_a_balance_no_longer_covers() {
 
     for (fee_count, expected_id) in [(1, ids[1]), (0, ids[0])] {
         let state = node.chain.head.read_state();
-        let charge =
-            state.ledger.check_transaction(state.get_parameters(), &ids[0], &transactions[0]);
+        let charge = state.ledger.check_transaction(
+            state.get_next_rules(),
+            state.get_parameters(),
+            &ids[0],
+            &transactions[0],
+        );
         let (fee, balance) = charge.map(|charge| (charge.fee.0, charge.balance.0)).unwrap();
         drop(state);
         node.commit_transactions(&[fixture.sign_transfer(0, 9, balance - (1 + fee_count) * fee)]);
@@ -372,7 +376,10 @@ async fn drops_no_transaction_for_a_block_that_is_older_than_its_admission() {
         Ok(vec![Pending])
     );
     let (state, id) = (node.chain.head.read_state(), fixture.create_query(&transaction).id);
-    let charge = state.ledger.check_transaction(state.get_parameters(), &id, &transaction).unwrap();
+    let charge = state
+        .ledger
+        .check_transaction(state.get_next_rules(), state.get_parameters(), &id, &transaction)
+        .unwrap();
     drop(state);
     let transfer = fixture.sign_transfer(0, 9, charge.balance.0 - charge.fee.0);
     node.apply_block(&node.build_block(&[transfer], tip_ms + 1));

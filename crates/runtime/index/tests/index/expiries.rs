@@ -65,19 +65,20 @@ fn lists_agree_with_the_ledger_while_the_closing_time_lags() {
     }
 }
 
-/// The ledger frees the slot of a grant by the closing time, which lags after a pause.
 #[test]
-#[should_panic(expected = "known issue: an expired grant blocks a new one")]
-fn known_issue_expired_grants_count_toward_the_limit() {
-    let mut state = MarketWorkload::create_fixture();
-    let version = state.ledger.get_account_grants(AccountId(0)).version;
+fn grant_that_the_list_omits_does_not_count_toward_the_limit() {
+    let chain = TestChain::from_fixture(0, MarketWorkload::create_fixture());
+    let version = chain.states.read()[0].ledger.get_account_grants(AccountId(0)).version;
     let create_grant = |height| (0, build_grant(build_grant_terms(&[], &[], height), version));
-    state.apply_operations(&vec![create_grant(EXPIRY_HEIGHT); MAX_LIVE_GRANT_COUNT as usize]);
+    chain.execute_operations(&vec![create_grant(EXPIRY_HEIGHT); MAX_LIVE_GRANT_COUNT as usize]);
+    let directory = TempDir::new().unwrap();
+    let node = Node::start(&chain, directory.path());
+    let mut state = chain.states.read().last().unwrap().clone();
     let grants = state.build_block(&[create_grant(2 * EXPIRY_HEIGHT)]);
-    let block = state.execute_deferred_block(EXPIRY_TIME_MS, 2 * ROUND_INTERVAL_MS, &grants);
-    assert_eq!(
-        get_failure(block.results.receipts[0].outcome),
-        None,
-        "known issue: an expired grant blocks a new one"
-    );
+    let results =
+        state.execute_deferred_block(EXPIRY_TIME_MS, 2 * ROUND_INTERVAL_MS, &grants).results;
+    assert_eq!(get_failure(results.receipts[0].outcome), None);
+    chain.blocks.lock().push((grants, results.into()));
+    chain.states.write().push(state);
+    assert_eq!(count_entries(&node)[3], 1);
 }

@@ -48,11 +48,14 @@ impl Draft<'_> {
                         build_table_closure(table),
                     );
                 }
+                let min_stock = [None, Some(0), Some(MinStock::TIES_FLAG)][(amount % 3) as usize]
+                    .map(|outcome_index| MinStock { outcome_index, count });
                 let payment = record.map_or((0, 0), |PrizeTable { terms, .. }| {
                     (terms.asset.0, terms.price.0 * u64::from(count))
                 });
                 self.next_bit += 1;
-                (None, build_play(table, count, payment, self.sample_account().0))
+                let request = build_play_request(table, count, payment, self.sample_account().0);
+                (None, MarketOperation::Play(PlayRequest { min_stock, ..request }).into())
             }
             18 | 19 => {
                 let target = match count {

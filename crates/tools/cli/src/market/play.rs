@@ -2,7 +2,8 @@
 
 use anyhow::{Result, ensure};
 use dervanta_client::{
-    Client, TransactionBuilder, Verified, compute_table_odds, create_play_request, list_tied_prizes,
+    Client, TransactionBuilder, Verified, compute_table_odds, create_play_request,
+    list_tied_prizes, require_top_prizes,
 };
 use dervanta_types::{AssetId, MarketOperation, MinStock, PrizeTable, TableId, TablePrize};
 
@@ -27,7 +28,7 @@ pub struct PlayArguments {
     /// The asset of --total; 0 is the coin
     #[arg(long, default_value = "0", requires = "total")]
     asset: AssetId,
-    /// In a series, fail unless this many of its top prize are left [default: all that are left now]
+    /// In a series, fail unless this many of its top prizes are left [default: all that are left now]
     #[arg(long = "min-top-prizes", value_name = "COUNT")]
     min_top_prize_count: Option<u32>,
     /// Address or index of the account that gets the prizes; the default is the player
@@ -48,6 +49,7 @@ impl PlayArguments {
             tokio::try_join!(read_table, transaction.select_sender(options, &client))?;
         let recipient = options.resolve_optional_account(self.recipient)?.unwrap_or(player);
         let mut request = create_play_request(id, &table.value, count, recipient);
+        request.min_stock = require_top_prizes(&table.value, client.get_quote().await?.version);
         if let Some(count) = self.min_top_prize_count {
             ensure!(
                 count == 0 || request.min_stock.is_some(),
@@ -78,20 +80,27 @@ impl PlayArguments {
     }
 }
 
-/// Names the one prize whose stock the purchase requires, and those that are as rare.
+/// Names the prizes whose stock the purchase requires, and any others that are as rare.
 async fn print_protection(
     client: &Client,
     Verified { height, value: table }: &Verified<PrizeTable>,
-    MinStock { outcome_index, count }: MinStock,
+    stock: MinStock,
 ) -> Result<()> {
-    let describe_outcome =
-        |index| describe_prize(client, table.terms.outcomes[usize::from(index)].prize);
+    let describe_outcome = |index: usize| describe_prize(client, table.terms.outcomes[index].prize);
+    let (odds, count) = (compute_table_odds(table), stock.count);
+    let indices =
+        Vec::from_iter(stock.iter_outcomes(&table.terms).filter(|&index| odds[index] > 0.0));
+    let mut prizes = Vec::new();
+    for &index in &indices {
+        prizes.push(format!("{}, 1 in {:.1}", describe_outcome(index).await?, odds[index].recip()));
+    }
+    let (noun, suffix) = if prizes.len() == 1 { ("prize", "") } else { ("prizes", " in total") };
     print_note(format!(
-        "Top prize at height {height}: {}, 1 in {:.1}; the purchase fails with fewer than {count} left",
-        describe_outcome(outcome_index).await?,
-        compute_table_odds(table)[usize::from(outcome_index)].recip()
+        "Top {noun} at height {height}: {}; the purchase fails with fewer than {count} left{suffix}",
+        prizes.join("; ")
     ));
-    for index in list_tied_prizes(table) {
+    let tied_indices = list_tied_prizes(table).into_iter().map(usize::from);
+    for index in tied_indices.filter(|index| !indices.contains(index)) {
         let prize = describe_outcome(index).await?;
         print_note(format!(
             "Not protected: you pay the total even if {prize} is won before your play"

@@ -158,7 +158,12 @@ impl Execution {
         unscoped_body
             .extensions
             .retain(|extension| !matches!(extension, TransactionExtension::ScopedKey(_)));
-        let simulation = after.simulate_body(&parameters, BlockTimes::default(), &unscoped_body);
+        let simulation = after.simulate_body(
+            ProtocolVersion::LATEST,
+            &parameters,
+            BlockTimes::default(),
+            &unscoped_body,
+        );
         let (mut steps, mut balances, mut seller) =
             (Vec::new(), BTreeMap::<_, BTreeMap<_, _>>::new(), None);
         let mut add_change = |asset, BalanceChange { account, amount, .. }| {

@@ -1,6 +1,6 @@
 //! Verified reads of the market's records. Each absence is proven too.
 
-use dervanta_types::market_api::{MarketRecordProof, MarketRecordResponse};
+use dervanta_types::market_api::*;
 use dervanta_types::*;
 use serde::de::DeserializeOwned;
 
@@ -83,6 +83,20 @@ impl Client {
     ) -> Result<Verified<AccountGrants>, ClientError> {
         let record = self.find_record(format!("accounts/{account}/grant-status"), account.0.into());
         Ok(record.await?.map_value(Option::unwrap_or_default))
+    }
+
+    /// Returns the unverified IDs of the series that reserve editions of `collection`.
+    pub(crate) async fn list_reserving_series(
+        &self,
+        collection: CollectionId,
+    ) -> Result<Vec<TableId>, ClientError> {
+        let read = self.endpoints.read_with_failover(|node| async move {
+            let query = format_query(self.get_read_options());
+            let path = format!("/v1/collections/{collection}/series?{query}");
+            let response: ReservingSeries = node.get_bounded_json(&path, MAX_RECORD_BYTES).await?;
+            Ok(response.tables.into_iter().take(MAX_RESERVING_SERIES_COUNT).collect())
+        });
+        read.await
     }
 
     /// The record of a grant that has ended can stay in the state.

@@ -21,7 +21,7 @@ pub(super) fn explain_body_failure(
     if let Some(id) = signers.find(|id| !records.accounts.contains_key(id)) {
         return Some(format!("no account has index {id}"));
     }
-    let grant_cause = explain_grant_failure(failure, body, &records.market);
+    let grant_cause = explain_grant_failure(failure, body, quote.timestamp_ms, &records.market);
     match failure {
         InsufficientFee => {
             let (payer, fee) = (body.get_payer(), quote.compute_exact_fee(body, &records.draws));

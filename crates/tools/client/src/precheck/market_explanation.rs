@@ -7,6 +7,8 @@ use serde_json::json;
 
 use crate::AssetUnit;
 
+const SUSPENSION_NOTE: &str = "the expiry is undone if the chain's time proves wrong";
+
 /// Returns `amount` in the unit of `id`, whose record is `asset`.
 pub(super) fn describe_amount(id: AssetId, asset: Option<Asset>, amount: Amount) -> String {
     match asset {
@@ -34,6 +36,7 @@ fn describe_budget(Budget { kind, amount }: Budget, records: &MarketRecords) -> 
 pub(super) fn explain_grant_failure(
     failure: Failure,
     body: &TransactionBody,
+    time_ms: u64,
     records: &MarketRecords,
 ) -> Option<String> {
     let ScopedKey { grant: id, public_key } = *body.get_scoped_key()?;
@@ -41,6 +44,9 @@ pub(super) fn explain_grant_failure(
     Some(match failure {
         UnknownGrant => {
             format!("account {} has no valid grant {id} for key {public_key}", body.sender)
+        }
+        SalesSuspended if has_expired(terms?.expiry_time_ms, time_ms) => {
+            format!("grant {id} has expiry_time_ms {}; {SUSPENSION_NOTE}", terms?.expiry_time_ms)
         }
         NotPermitted => format!(
             "grant {id} has the permissions {} and the counterparties {}",
@@ -65,6 +71,11 @@ pub(super) fn explain_market_failure(
 ) -> Option<String> {
     match failure {
         ExpiryTimePassed => return Some(format!("the chain's time is {time_ms}")),
+        SalesSuspended
+            if operation.get_market_operation().is_some() && operation.get_purchase().is_none() =>
+        {
+            return Some(format!("the chain's time is {time_ms}; {SUSPENSION_NOTE}"));
+        }
         CommissionTooHigh => {
             return Some(format!("share_ppm and royalty_ppm together exceed {MAX_SHARE_PPM}"));
         }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod explanation;
+mod grants;
 mod market_explanation;
 mod records;
 mod tables;
@@ -196,13 +197,13 @@ impl Client {
         let quote = self.create_quote(&state);
         let times = BlockTimes {
             timestamp_ms: quote.timestamp_ms,
-            closing_time_ms: state.get_confirmed_time_ms(),
+            confirmed_time_ms: state.get_confirmed_time_ms(),
         };
         let mut ledger = PartialLedger::new(
             &Totals::new(state.get_ledger(), state.get_summary().get_roots()),
             records,
         );
-        let simulation = ledger.simulate_body(&quote.parameters, times, body);
+        let simulation = ledger.simulate_body(quote.version, &quote.parameters, times, body);
         let failure = simulation.failure?;
         let (mut message, mut operation_index) =
             (explain_body_failure(failure, body, &quote, records), None);

@@ -3,27 +3,24 @@
 use std::collections::BTreeSet;
 
 use dervanta_ledger::{MarketTotals, Records};
-use dervanta_types::market_api::TableFilter;
-use dervanta_types::marketplace::{ListOptions, MAX_LIST_LIMIT};
 use dervanta_types::*;
 
-use crate::{Client, ClientError, List};
+use crate::{Client, ClientError};
 
-/// A chain with at most this many tables needs no index for the search of reservations.
+/// A chain with at most this many tables is searched for reservations without a node's list.
 const MAX_SCANNED_TABLE_COUNT: u64 = 64;
-/// Bounds the requests that a faulty index can cause.
-const MAX_PAGE_COUNT: usize = 5;
 /// No set of series reserves this many editions in practice, so a larger margin needs no search.
 const MAX_RESERVED_COUNT: u64 = 1 << 48;
 
 impl Client {
     /// Performs [`Self::get_named_records`], with the stock that each series has in the next block,
-    /// and with the series that reserve editions which `body` mints.
+    /// with the series that reserve editions which `body` mints, and without replaceable grants.
     pub(super) async fn read_precheck_records(
         &self,
         body: &TransactionBody,
     ) -> Result<Records, ClientError> {
         let mut records = self.get_named_records(body).await?;
+        self.discount_expired_grants(body, &mut records).await;
         for operation in body.iter_operations() {
             if let Some(MarketOperation::Play(request)) = operation.get_market_operation()
                 && request.min_stock.is_some()
@@ -41,8 +38,7 @@ impl Client {
             terms.kind == TableKind::Series
                 && iter_collections(terms).any(|id| collections.contains(&id))
         };
-        let issuers = collections.iter().map(|id| records.collections[id].issuer);
-        let mut ids = self.find_tables(issuers.collect(), is_reserving).await;
+        let mut ids = self.find_tables(&collections, is_reserving).await;
         ids.retain(|id| !records.market.tables.contains_key(id));
         let ids = ids.into_iter().map(RecordId::Table).collect();
         // A reservation only falls after its table's creation, and each table is proven after its
@@ -56,11 +52,11 @@ impl Client {
         Ok(records)
     }
 
-    /// Returns the unverified IDs of the tables of `creators` whose terms may satisfy `is_relevant`.
-    /// On a chain with many tables, it finds none without an index.
+    /// Returns the unverified IDs of the series that may reserve editions of `collections`, which
+    /// `is_relevant` tells from their terms. On a chain with many tables, a faulty node can omit some.
     async fn find_tables(
         &self,
-        creators: BTreeSet<AccountId>,
+        collections: &BTreeSet<CollectionId>,
         is_relevant: impl Fn(&TableTerms) -> bool,
     ) -> Vec<TableId> {
         let state = self.highest_state.lock().expect("the reads have verified a state");
@@ -73,20 +69,8 @@ impl Client {
                 .collect();
         }
         let mut ids = Vec::new();
-        for creator in creators {
-            let filter = TableFilter { creator: Some(creator), status: Some(TableStatus::Open) };
-            let (list, mut cursor) = (List::for_prize_tables(filter), None);
-            for _ in 0..MAX_PAGE_COUNT {
-                let options = ListOptions { cursor, limit: MAX_LIST_LIMIT };
-                let Ok(page) = self.get_unverified_list(&list, options).await else { break };
-                let entries = page.entries.iter().take(MAX_LIST_LIMIT);
-                let entries = entries.filter(|entry| is_relevant(&entry.record.terms));
-                ids.extend(entries.map(|entry| TableId(entry.id)));
-                cursor = page.next_cursor;
-                if cursor.is_none() {
-                    break;
-                }
-            }
+        for &collection in collections {
+            ids.extend(self.list_reserving_series(collection).await.unwrap_or_default());
         }
         ids
     }

@@ -5,6 +5,7 @@ mod bursts;
 mod checkpoints;
 mod draw_proof;
 mod effects;
+mod expiries;
 mod fallen_timestamps;
 mod later_names;
 mod load_balancer;

@@ -367,9 +367,7 @@ async fn list_and_its_precheck_run_in_a_spawned_task() {
     let task = tokio::spawn(async move {
         let (signer, payouts) = (create_signer(1), build_payouts([1, 2]));
         client.send_in_order(&signer, POSITION, &payouts, |_, _| ()).await?;
-        client
-            .get_unverified_list(&List::for_prize_tables(Default::default()), Default::default())
-            .await?;
+        client.get_unverified_list(&List::for_grants(AccountId(1)), Default::default()).await?;
         client.execute_builder(&signer, payouts[0].clone()).await
     });
     task.await.unwrap().unwrap();

@@ -1,6 +1,8 @@
 //! What a purchase of plays signs, and what a client knows about a table's reservations.
 
-use dervanta_client::{Client, create_play_request, find_top_prize, list_tied_prizes};
+use dervanta_client::{
+    Client, create_play_request, find_top_prize, list_tied_prizes, require_top_prizes,
+};
 use dervanta_ledger_fixture::market::*;
 use dervanta_types::*;
 
@@ -81,9 +83,9 @@ async fn precheck_blames_the_prize_and_not_the_asset_of_the_price() {
 }
 
 /// Returns the predicted failure of a mint that the series after `other_count` tables prevents.
-async fn predict_reserved_mint(other_count: usize, fault: Fault) -> Option<Failure> {
+async fn predict_reserved_mint(other_count: usize) -> Option<Failure> {
     let chain = create_chain(600_000);
-    let client = connect_client(&chain, &[fault]).await;
+    let client = connect_client(&chain, &[Fault::FalseIndex]).await;
     let [series, other] = [EDITION, build_amount_prize(0, 1)]
         .map(|prize| build_table(TableKind::Series, (0, 1), &[(9, prize)]));
     let tables = std::iter::repeat_n(other, other_count).chain([series]);
@@ -102,20 +104,10 @@ async fn predict_reserved_mint(other_count: usize, fault: Fault) -> Option<Failu
 }
 
 #[tokio::test]
-async fn precheck_counts_the_supply_that_other_tables_have_reserved() {
-    for (other_count, fault) in [(63, Fault::FalseIndex), (64, Fault::Honest)] {
-        assert_eq!(
-            predict_reserved_mint(other_count, fault).await,
-            Some(Failure::SupplyCapExceeded)
-        );
+async fn precheck_counts_the_supply_that_other_tables_have_reserved_without_an_index() {
+    for other_count in [63, 64] {
+        assert_eq!(predict_reserved_mint(other_count).await, Some(Failure::SupplyCapExceeded));
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the precheck misses the reservation")]
-async fn known_issue_precheck_misses_reserved_supply_among_many_tables_without_an_index() {
-    let prediction = predict_reserved_mint(64, Fault::FalseIndex).await;
-    prediction.expect("known issue: the precheck misses the reservation");
 }
 
 #[tokio::test]
@@ -151,7 +143,7 @@ fn create_tied_table() -> PrizeTable {
 }
 
 #[test]
-fn names_the_tied_prizes_that_a_purchase_does_not_protect() {
+fn names_the_prizes_that_tie_with_the_top_prize() {
     let mut table = create_tied_table();
     assert_eq!(find_top_prize(&table), Some(MinStock { outcome_index: 1, count: 1 }));
     assert_eq!(list_tied_prizes(&table), [2]);
@@ -161,11 +153,68 @@ fn names_the_tied_prizes_that_a_purchase_does_not_protect() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the purchase protects one of the tied prizes")]
-fn known_issue_purchase_protects_only_one_of_the_tied_top_prizes() {
-    let request = create_play_request(TableId(0), &create_tied_table(), 1, AccountId(1));
-    let protected = Vec::from_iter(request.min_stock.iter().map(|stock| stock.outcome_index));
-    assert_eq!(protected, [1, 2], "known issue: the purchase protects one of the tied prizes");
+fn purchase_protects_all_tied_top_prizes() {
+    let mut table = create_tied_table();
+    let stock = create_play_request(TableId(0), &table, 1, AccountId(1)).min_stock.unwrap();
+    assert_eq!((Vec::from_iter(stock.iter_outcomes(&table.terms)), stock.count), (vec![1, 2], 2));
+    assert_eq!(require_top_prizes(&table, ProtocolVersion::V4), find_top_prize(&table));
+    table.remaining_counts[2] = 0;
+    assert_eq!(require_top_prizes(&table, ProtocolVersion::V5), find_top_prize(&table));
+}
+
+#[tokio::test]
+async fn play_among_tied_prizes_applies_in_both_versions() {
+    for (version, outcome_index, count) in [(4, 1, 3), (5, MinStock::TIES_FLAG + 1, 6)] {
+        let chain = create_chain(600_000);
+        chain.lock().version = version;
+        let client = connect_client(&chain, &[Fault::Honest]).await;
+        let outcomes = [(9, TablePrize::Nothing), (3, EDITION), (3, build_amount_prize(0, 5))];
+        for operation in
+            [build_royalty_collection(9, 0), build_table(TableKind::Series, (0, 1), &outcomes)]
+        {
+            execute_operation(&chain, &client, operation).await;
+        }
+        let table = client.get_playable_table(TableId(0)).await.unwrap().value;
+        let request = create_play_request(TableId(0), &table, 1, AccountId(1));
+        let sign_play = async |request| {
+            let play = MarketOperation::Play(request).into();
+            client.sign_operation(&create_signer(1), play).await.unwrap().body
+        };
+        let min_stock = Some(MinStock { outcome_index, count });
+        let expected = MarketOperation::Play(PlayRequest { min_stock, ..request });
+        assert_eq!(sign_play(request).await.operation, expected.into());
+
+        // The player has seen one prize more than the table has.
+        let min_stock = request.min_stock.map(|stock| MinStock { count: 7, ..stock });
+        let outdated = sign_play(PlayRequest { min_stock, ..request }).await;
+        let prediction = client.predict_failure(&outdated).await.unwrap();
+        assert_eq!(prediction.map(|cause| cause.failure), Some(Failure::StockBelowMinimum));
+        let (_, receipt) =
+            execute_operation(&chain, &client, MarketOperation::Play(request).into()).await;
+        assert_eq!(get_failure(receipt.outcome), None);
+    }
+}
+
+#[tokio::test]
+async fn quote_has_the_surcharge_for_item_prizes_only_in_version_5() {
+    let mut fees = Vec::new();
+    for version in [4, 5] {
+        let chain = create_chain(600_000);
+        chain.lock().version = version;
+        let client = connect_client(&chain, &[Fault::Honest]).await;
+        for operation in [build_royalty_collection(64, 0), build_editions(0, 64, 1)] {
+            execute_operation(&chain, &client, operation).await;
+        }
+        client.get_state().await.unwrap();
+        let prizes = Vec::from_iter((0..64).map(ItemId).map(Prize::Item));
+        let draw = dervanta_ledger_fixture::fixture::build_draw(1, 99, 1 << 40, &prizes);
+        let body = client.sign_operation(&create_signer(1), draw.clone()).await.unwrap().body;
+        let fee = client.get_quote().await.unwrap().compute_exact_fee(&body, &Default::default());
+        let (_, receipt) = execute_operation(&chain, &client, draw).await;
+        assert_eq!((get_failure(receipt.outcome), receipt.fee), (None, Some(fee)));
+        fees.push(fee.0);
+    }
+    assert_eq!(fees[1] - fees[0], 63);
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ use crate::send::TRANSFER;
 fn maximum_fee_follows_the_quoted_prices_and_the_validity() {
     let prices = Prices { space_unit: Amount(7), state_byte: Amount(3) };
     let quote = Quote {
+        version: ProtocolVersion::LATEST,
         height: Height(100),
         timestamp_ms: 0,
         prices,

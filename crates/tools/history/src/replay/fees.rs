@@ -7,7 +7,9 @@ use dervanta_types::*;
 use super::model::Model;
 use super::operations::require;
 use super::preconditions::measure_new_channels;
-use super::sizes::{measure_operation, measure_purchase, measure_reservation, measure_settlement};
+use super::sizes::{
+    count_item_prizes, measure_operation, measure_purchase, measure_reservation, measure_settlement,
+};
 
 /// What a transaction pays for if it applies. Each operation adds its metered bytes.
 pub(super) struct Meter {
@@ -43,7 +45,10 @@ impl Model {
         let new_bytes = new_bytes + measure_new_channels(body);
         let operation_count = body.get_group_operations().len() as u64;
         let group_bytes = 128 * (operation_count + body.get_cosigners().len() as u64);
+        let item_count: u64 = body.iter_operations().map(count_item_prizes).sum();
+        let prize_count = if self.version < 5 { 0 } else { item_count.saturating_sub(1) };
         let size_bytes = 1
+            + 128 * prize_count
             + get_encoded_size(body) as u64
             + 64
             + group_bytes
@@ -64,7 +69,8 @@ impl Model {
 
         let Parameters { max_block_bytes, max_state_bytes, transaction_fee, .. } = self.parameters;
         let needs_budget = operation_count > body.get_cosigners().len() as u64;
-        if needs_budget && 128 * self.totals.group_operation_count >= max_block_bytes.into() {
+        let budgeted_count = operation_count * u64::from(needs_budget) + prize_count;
+        if budgeted_count > 0 && 128 * self.totals.group_operation_count >= max_block_bytes.into() {
             return None;
         }
         let (mut created, mut group) = (Vec::new(), None);
@@ -83,7 +89,7 @@ impl Model {
         } else {
             self.debit_account(payer, full_fee).expect("the balance covers full_fee");
             let result = self.apply_operations(body, &mut created, &mut meter, registry);
-            self.totals.group_operation_count += operation_count * u64::from(needs_budget);
+            self.totals.group_operation_count += budgeted_count;
             group = (operation_count > 0).then(|| match result {
                 Ok(()) => GroupOutcome::Applied(created.clone()),
                 Err(_) => GroupOutcome::Failed { operation_index: created.len() as u8 },

@@ -51,6 +51,20 @@ pub(super) fn measure_settlement(operation: &Operation) -> u64 {
     }
 }
 
+pub(super) fn count_item_prizes(operation: &Operation) -> u64 {
+    match operation {
+        Operation::CreateDraw(terms) | Operation::CreateDrawWithRules { terms, .. } => {
+            terms.prizes.iter().map(|prize| u64::from(matches!(prize, Prize::Item(_)))).sum()
+        }
+        _ => match operation.get_market_operation() {
+            Some(MarketOperation::CreateTable(terms)) => (terms.outcomes.iter())
+                .map(|outcome| u64::from(matches!(outcome.prize, TablePrize::Item(_))))
+                .sum(),
+            _ => 0,
+        },
+    }
+}
+
 fn measure_market_operation(operation: &MarketOperation) -> u64 {
     use MarketOperation::*;
 

@@ -76,6 +76,7 @@ fn model_matches_ledger_through_bond_ejection_and_withdrawal() {
             chain_id,
             height,
             timestamp_ms: 0,
+            confirmed_time_ms: 0,
             closing_time_ms: 0,
             parent_closing_time_ms: 0,
             randomness,

@@ -131,6 +131,54 @@ fn agrees_with_ledger_on_the_limits_of_grants_and_of_expiries() {
 }
 
 #[test]
+fn agrees_with_ledger_on_the_market_of_version_4() {
+    let mut coverage = Coverage::default();
+    for seed in 0..4 {
+        let (mut chain, mut workload) = (create_chain(seed, 20), MarketWorkload::new(seed));
+        chain.version = 4;
+        compare_blocks(chain, &mut coverage, |ledger| workload.generate_transaction(ledger).body);
+    }
+    assert_eq!(coverage.operations.len(), 16);
+}
+
+#[test]
+fn agrees_with_ledger_on_records_that_expire_during_a_held_jump() {
+    use Failure::*;
+
+    let build_grant_until =
+        |height| build_grant(build_grant_terms(&[], &[], height), RecordVersion(0));
+    for (version, expected) in
+        [(4, [Some(ExpiryTimePassed), Some(GrantLimitExceeded)]), (5, [Some(SalesSuspended), None])]
+    {
+        let mut chain = create_chain(0, 2);
+        chain.version = version;
+        let grants = (0..32).map(|index| (0, build_grant_until(90 - index % 3)));
+        execute_operations(&mut chain, grants);
+        let bodies = [build_grant_until(90), build_grant_until(999)].map(|operation| {
+            TransactionBody::new(AccountId(0), Height(2), 0, Amount(u64::MAX), operation)
+        });
+        let executions = chain.execute_block(100 * ROUND_INTERVAL_MS, &bodies).executions;
+        let failures = executions.iter().map(|(_, receipt)| get_failure(receipt.outcome));
+        assert_eq!(Vec::from_iter(failures), expected);
+    }
+}
+
+#[test]
+fn agrees_with_ledger_on_the_surcharge_and_the_budget_of_item_prizes() {
+    let prizes = Vec::from_iter((0..20).map(ItemId).map(Prize::Item));
+    let draw = dervanta_ledger_fixture::fixture::build_draw(1, 99, 99, &prizes);
+    // The block has 47 units of space.
+    for (version, expected_count) in [(4, 5), (5, 3)] {
+        let mut chain = create_chain(1, 2);
+        chain.version = version;
+        assert_eq!(
+            execute_operations(&mut chain, vec![(0, draw.clone()); 5]).len(),
+            expected_count
+        );
+    }
+}
+
+#[test]
 fn ignores_market_transactions_before_version_4() {
     let mut chain = create_chain(0, 1);
     chain.version = 3;

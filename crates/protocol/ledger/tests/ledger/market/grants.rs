@@ -258,7 +258,7 @@ fn refuses_an_expired_grant_that_is_still_in_the_state() {
     let fixture = create_grant(1, build_grant_terms(&[(COINS, 100)], &[0], 9));
     let transaction = add_scoped_key(build_transaction(1, 9, 0, build_transfer(0, 1)), 0);
     let expected =
-        dervanta_ledger::Refusal::InvalidGrant { sender: AccountId(1), grant: GrantId(0) };
+        dervanta_ledger::Refusal::GrantPastExpiry { grant: GrantId(0), expiry_time_ms: 9_000 };
     let refusals =
         [8_999, 9_000].map(|now_ms| fixture.check_transaction(&transaction, now_ms).err());
     assert_eq!(refusals, [None, Some(expected)]);

@@ -2,7 +2,9 @@
 
 mod assets;
 mod draws;
+mod expiries;
 mod grants;
+mod item_prizes;
 mod odds;
 mod properties;
 mod sales;

@@ -183,14 +183,37 @@ fn next_block_pays_every_play_its_proven_outcome_without_new_state() {
 }
 
 #[test]
+fn reserving_series_are_those_with_editions_left() {
+    let mut series_count = 0;
+    run_workload(4, |Step { ledger, .. }| {
+        let (tables, restored) = (read_records(ledger).market.tables, restore_snapshot(ledger));
+        for collection in (0..Collection::get_record_count(&ledger.get_summary())).map(CollectionId)
+        {
+            let expected = Vec::from_iter(tables.iter().filter_map(|(&id, table)| {
+                let mut prizes = table.iter_stock().map(|(prize, _)| prize);
+                prizes.any(|prize| prize == TablePrize::Edition(collection)).then_some(id)
+            }));
+            for ledger in [ledger, &restored] {
+                assert_eq!(Vec::from_iter(ledger.iter_reserving_series(collection)), expected);
+            }
+            series_count += expected.len();
+        }
+    });
+    assert!(series_count > 100, "{series_count}");
+}
+
+#[test]
 fn fee_never_exceeds_the_bound_that_a_signer_computes() {
     run_workload(4, |Step { parent, block, receipts, ledger, .. }| {
         let bodies = BTreeMap::from_iter(
             block.iter().map(|entry| (entry.body.compute_id(&CHAIN_ID), &entry.body)),
         );
         for receipt in receipts {
-            let usage = bodies[&receipt.transaction_id]
-                .measure_usage(&parent.parameters, ledger.get_height());
+            let usage = bodies[&receipt.transaction_id].measure_usage(
+                &parent.parameters,
+                parent.get_rules(),
+                ledger.get_height(),
+            );
             assert!(receipt.fee <= Some(parent.ledger.get_summary().prices.compute_fee(&usage)));
         }
     });
@@ -328,7 +351,7 @@ fn partial_ledger_predicts_the_outcome_and_the_effects() {
         let totals = Totals::new(&fixture.ledger.get_summary(), &fixture.ledger.list_roots());
         let (records, times) = (
             read_records(&fixture.ledger),
-            BlockTimes { timestamp_ms, closing_time_ms: timestamp_ms },
+            BlockTimes { timestamp_ms, confirmed_time_ms: timestamp_ms },
         );
         for transaction in workload.generate_block(&fixture.ledger) {
             let mut actual = fixture.clone();
@@ -340,6 +363,7 @@ fn partial_ledger_predicts_the_outcome_and_the_effects() {
                 continue;
             };
             let simulation = PartialLedger::new(&totals, &records).simulate_body(
+                fixture.get_rules(),
                 &fixture.parameters,
                 times,
                 &body,

@@ -104,7 +104,7 @@ fn refunds_an_offer_at_its_cancellation_or_confirmed_expiry() {
     ]);
     let block = fixture.build_block(&[(1, build_acceptance(1, EDITION + 1, 1, 90))]);
     let receipts = fixture.execute_deferred_block(9_000, 4_000, &block).results.receipts;
-    assert_eq!(receipts[0].outcome, Outcome::Failed(ExpiryTimePassed));
+    assert_eq!(receipts[0].outcome, Outcome::Failed(SalesSuspended));
     assert_eq!(get_holdings(&fixture), [910, 1_090, 700]);
     fixture.execute_block_at(9_000, &[]);
     assert_eq!(get_holdings(&fixture), [910, 1_090, 1_000]);

@@ -112,6 +112,52 @@ fn play_fails_once_the_signed_stock_is_gone() {
     fixture.expect_failures([(1, play, Some(StockBelowMinimum))]);
 }
 
+/// Returns a state with a free series of two items, one blank and two amounts.
+fn create_tied_series(version: u32) -> Fixture {
+    let mut fixture = Fixture { version, ..create_market() };
+    let [first, second] = [EDITION, EDITION + 1].map(|item| (1, TablePrize::Item(ItemId(item))));
+    let outcomes = [first, (1, TablePrize::Nothing), (2, build_amount_prize(0, 1)), second];
+    fixture.apply_operations(&[(1, build_table(Series, (0, 0), &outcomes))]);
+    fixture
+}
+
+fn build_tied_play(named_index: u8, count: u32) -> Operation {
+    let min_stock = Some(MinStock { outcome_index: MinStock::TIES_FLAG + named_index, count });
+    MarketOperation::Play(PlayRequest { min_stock, ..build_play_request(0, 1, (0, 0), 2) }).into()
+}
+
+#[test]
+fn bound_over_ties_fails_once_any_of_them_is_won() {
+    let mut stocks = std::collections::BTreeSet::new();
+    // Each height has another beacon.
+    for delay in 0..40 {
+        let mut fixture = create_tied_series(5);
+        (0..delay).for_each(|_| drop(fixture.execute_block(&[])));
+        fixture.apply_operations(&[(2, build_tied_play(0, 2))]);
+        let failure = get_failure(fixture.execute_operations(&[(2, build_tied_play(0, 2))])[0]);
+        let counts = fixture.ledger.get_table(TableId(0)).unwrap().remaining_counts;
+        assert_eq!(failure, (counts[0] + counts[3] < 2).then_some(StockBelowMinimum));
+        stocks.insert(counts);
+    }
+    assert_eq!(stocks.len(), 4, "an outcome was never won");
+}
+
+#[test]
+fn bound_over_ties_counts_only_the_prizes_with_the_named_weight() {
+    let cases =
+        [(3, 2, true), (1, 2, true), (0, 3, false), (2, 2, true), (2, 3, false), (4, 1, false)];
+    for (named_index, count, is_met) in cases {
+        for version in [4, 5] {
+            let failure = (!is_met || version == 4).then_some(StockBelowMinimum);
+            create_tied_series(version).expect_failures([(
+                2,
+                build_tied_play(named_index, count),
+                failure,
+            )]);
+        }
+    }
+}
+
 #[test]
 fn play_pays_for_its_settlement_and_its_possible_records() {
     let mut fixture = create_market();

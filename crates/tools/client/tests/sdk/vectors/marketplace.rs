@@ -178,7 +178,8 @@ pub fn list_vectors() -> Value {
     }
     let transactions = transactions.iter().zip(&cases).map(|(transaction, (_, _, seed_bytes))| {
         let (body, id) = (&transaction.body, transaction.body.compute_id(&chain_id));
-        let usage = body.measure_usage(&chain.genesis.parameters, Height(1));
+        let usage =
+            body.measure_usage(&chain.genesis.parameters, ProtocolVersion::LATEST, Height(1));
         let receipt = chain.prove_receipt(&id).unwrap().receipt.leaf;
         json!({
             "body": describe_body(body),

@@ -22,7 +22,16 @@ impl Model {
         require(status.version == version, VersionConflict)?;
         self.check_expiry(Some(terms.expiry_time_ms))?;
         terms.counterparties.iter().try_for_each(|&id| self.check_account(id))?;
-        require(status.live_count < MAX_LIVE_COUNT, GrantLimitExceeded)?;
+        if status.live_count >= MAX_LIVE_COUNT {
+            let expiries = (status.min_grant.to_index()..self.market.grants.get_records().len())
+                .filter_map(|index| {
+                    let grant = self.market.grants.get_live_record(index)?;
+                    (grant.account == account).then_some((grant.terms.expiry_time_ms, index))
+                });
+            let (time_ms, index) = expiries.min().expect("the account has live grants");
+            require(self.version >= 5 && self.has_expired(time_ms), GrantLimitExceeded)?;
+            self.remove_grant(index);
+        }
         let status = self.edit_account_grants(account);
         status.live_count += 1;
         status.created_count += 1;

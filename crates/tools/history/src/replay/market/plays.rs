@@ -23,8 +23,8 @@ impl Model {
         let has_stock = table.pending_count + u64::from(count) <= stock_count;
         require(has_stock || table.terms.kind == TableKind::FixedOdds, SoldOut)?;
         if let Some(MinStock { outcome_index, count }) = min_stock {
-            let remaining_count = table.remaining_counts.get(usize::from(outcome_index));
-            require(*remaining_count.unwrap_or(&0) >= count, StockBelowMinimum)?;
+            let stock_count = sum_required_stock(table, outcome_index.into(), self.version);
+            require(stock_count >= count.into(), StockBelowMinimum)?;
         }
         let (creator, terms, first_position) =
             (table.creator, table.terms.clone(), table.pending_count);
@@ -119,4 +119,16 @@ fn list_play_reservations(terms: &TableTerms) -> BTreeMap<PrizeSource, u64> {
 fn measure_pending_plays(terms: &TableTerms, count: u32) -> u64 {
     let can_mint = terms.outcomes.iter().any(|entry| matches!(entry.prize, TablePrize::Edition(_)));
     if can_mint { measure_item("") * u64::from(count) } else { 0 }
+}
+
+/// Returns the stock that `min_stock` with `outcome_index` names in a block of `version`.
+fn sum_required_stock(table: &PrizeTable, outcome_index: usize, version: u32) -> u64 {
+    if outcome_index < 128 || version < 5 {
+        return table.remaining_counts.get(outcome_index).map_or(0, |&count| count.into());
+    }
+    let Some(named) = table.terms.outcomes.get(outcome_index - 128) else { return 0 };
+    (table.terms.outcomes.iter().zip(&table.remaining_counts))
+        .filter(|(outcome, _)| outcome.weight == named.weight)
+        .map(|(outcome, &count)| u64::from(count) * u64::from(outcome.prize != TablePrize::Nothing))
+        .sum()
 }

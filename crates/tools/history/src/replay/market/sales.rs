@@ -141,7 +141,10 @@ impl Model {
     }
 
     pub(super) fn check_expiry(&self, expiry_time_ms: Option<u64>) -> Result<(), Failure> {
-        require(!expiry_time_ms.is_some_and(|time_ms| self.has_expired(time_ms)), ExpiryTimePassed)
+        let Some(time_ms) = expiry_time_ms else { return Ok(()) };
+        let is_final = self.timeline.get_current_times().confirmed_time_ms >= time_ms;
+        let failure = if is_final || self.version < 5 { ExpiryTimePassed } else { SalesSuspended };
+        require(!self.has_expired(time_ms), failure)
     }
 
     /// Returns the royalty, the commission and the proceeds of a sale of `item`, with their payees.
