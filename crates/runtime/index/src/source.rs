@@ -6,7 +6,8 @@ use std::sync::Arc;
 use dervanta_ledger::{Ledger, TraceEvent};
 use dervanta_types::api::BlockResponse;
 use dervanta_types::{
-    BlockId, BlockResults, ChainId, CheckedTransaction, Height, StateSummary, TransactionId,
+    BlockId, BlockResults, ChainId, CheckedTransaction, Height, ProtocolVersion, StateSummary,
+    TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,9 @@ pub trait ChainSource: Send + Sync + 'static {
 
     /// Returns the newest final height.
     fn get_height(&self) -> Height;
+
+    /// Returns the protocol version of the newest final block.
+    fn get_version(&self) -> ProtocolVersion;
 
     /// Returns the greatest distance from a block to the expiry of a transaction in it.
     fn get_max_expiry_distance(&self) -> u64;

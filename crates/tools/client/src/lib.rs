@@ -88,6 +88,7 @@ pub use events::{Event, EventFilter, EventSubscription};
 pub use execution::Execution;
 pub use files::{lock_file, write_public_file};
 pub use known_tables::KnownTables;
+pub use later_names::ExecutedTransaction;
 pub use market::{
     PlayExecution, PlayProofFile, PlayStage, VerifiedPlay, compute_table_odds, create_play_request,
     find_top_prize, list_plays, list_tied_prizes, require_top_prizes,

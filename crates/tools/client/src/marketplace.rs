@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 use serde_json::value::RawValue;
 
-use crate::later_names::parse_entry;
+use crate::later_names::{ExecutedTransaction, parse_entry};
 use crate::node::{format_filter, format_query, parse_json};
 use crate::{Client, ClientError, NodeClient, NodeError};
 
@@ -185,16 +185,20 @@ impl List<AccountHistoryEntry> {
     }
 }
 
-impl List<TransactionEntry> {
+impl List<ExecutedTransaction> {
     /// The executed transactions of the block at `height`, in order.
     pub fn for_block(height: Height) -> Self {
-        Self::new(format!("/v1/blocks/{height}/transactions?"))
+        Self {
+            path_prefix: format!("/v1/blocks/{height}/transactions?"),
+            range: HistoryRange::default(),
+            parse_entry: ExecutedTransaction::parse_json,
+        }
     }
 }
 
 impl NodeClient {
     /// Requests one page of `list`.
-    pub async fn get_list_page<T: DeserializeOwned>(
+    pub async fn get_list_page<T>(
         &self,
         list: &List<T>,
         list_options: ListOptions,
@@ -232,9 +236,10 @@ impl NodeClient {
         &self,
         id: TransactionId,
         options: ReadOptions,
-    ) -> Result<TransactionEntry, NodeError> {
+    ) -> Result<ExecutedTransaction, NodeError> {
         let path = format!("/v1/transactions/{id}?{}", format_query(options));
-        self.get_bounded_json(&path, MAX_ENTRY_BYTES).await
+        let json: Box<RawValue> = self.get_bounded_json(&path, MAX_ENTRY_BYTES).await?;
+        ExecutedTransaction::parse_json(json.get().as_bytes())
     }
 }
 
@@ -242,7 +247,7 @@ impl Client {
     /// Returns one node's page of `list`, which is not verified. If every index lacks some heights of
     /// a history, the error is `pruned`, with the lowest `first_height`. The next page is read at
     /// this one's height or above.
-    pub async fn get_unverified_list<T: DeserializeOwned>(
+    pub async fn get_unverified_list<T>(
         &self,
         list: &List<T>,
         options: ListOptions,
@@ -262,7 +267,7 @@ impl Client {
     pub async fn get_unverified_transaction(
         &self,
         id: TransactionId,
-    ) -> Result<TransactionEntry, ClientError> {
+    ) -> Result<ExecutedTransaction, ClientError> {
         self.endpoints
             .read_from_index(|node| node.get_transaction(id, self.get_read_options()))
             .await

@@ -124,6 +124,24 @@ async fn reports_each_wait_that_times_out() {
     assert_eq!(node.api.get_json::<StateResponse>("/v1/state").await.height, Height(2));
 }
 
+/// The cursor is an ID of 32 bits, which has no space for a height.
+#[tokio::test]
+#[should_panic(expected = "known issue: the second page is older than the first")]
+async fn known_issue_lagging_node_serves_the_cursor_of_a_validator() {
+    let (fixture, lagging_fixture) = (Fixture::new(), Fixture::new());
+    let (mut node, lagging_node) = (fixture.start_node().await, lagging_fixture.start_node().await);
+    node.commit_empty_blocks(2);
+    let path = "/v1/validators?allow_stale=true&limit=1";
+    let page: ViewPage<ValidatorView> = node.api.get_json(path).await;
+    let request =
+        lagging_node.api.build_get(&format!("{path}&cursor={}", page.next_cursor.unwrap()));
+    let result = send_request::<ViewPage<ValidatorView>>(request).await;
+    assert!(
+        !result.is_ok_and(|next_page| next_page.height < page.height),
+        "known issue: the second page is older than the first"
+    );
+}
+
 #[tokio::test]
 async fn serves_the_same_blocks_and_beacons_from_memory_and_disk() {
     let fixture = Fixture::new();

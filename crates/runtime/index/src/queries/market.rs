@@ -7,7 +7,10 @@ use dervanta_types::marketplace::{ListPage, RecordEntry};
 use dervanta_types::*;
 use itertools::Itertools;
 
-use super::cursors::{decode_id_cursor, get_event_cursor_height, get_id_cursor_height};
+use super::cursors::{
+    decode_id_cursor, decode_rank_cursor, get_event_cursor_height, get_id_cursor_height,
+    get_rank_cursor_height,
+};
 use super::records::{collect_records, collect_tables, scan_candidates};
 use crate::Index;
 use crate::records::{ISSUER_RANK_FLAG, find_royalty, iter_newest_ids};
@@ -117,13 +120,14 @@ impl Index {
         asset: AssetId,
         page: PageRequest,
     ) -> RecordPageResult<Offer> {
+        self.check_height(get_rank_cursor_height(page))?;
         let item = match target {
             OfferTarget::Item(id) => self.check_record::<Item>("item", id.0).map(|()| Some(id)),
             OfferTarget::Collection(id) => {
                 self.check_record::<Collection>("collection", id.0).map(|()| None)
             }
         }?;
-        self.read_cursor_page(page, |records| {
+        self.read_rank_page(page, |records| {
             let record = item.map(|id| records.ledger.get_item(id));
             let (owner, edition) = match record {
                 None => (None, None),
@@ -133,7 +137,7 @@ impl Index {
             };
             // A traversal keeps the order of its first page, even if the owner changes.
             let start = match (page.list.cursor, find_royalty(&records.ledger, target)) {
-                (Some(cursor), _) => cursor.0,
+                (Some(cursor), _) => decode_rank_cursor(cursor).1,
                 (None, Some((issuer, _))) if owner == Some(issuer) => ISSUER_RANK_FLAG,
                 (None, _) => 0,
             };

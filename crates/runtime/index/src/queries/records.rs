@@ -6,7 +6,10 @@ use dervanta_types::marketplace::*;
 use dervanta_types::*;
 use itertools::Itertools;
 
-use super::cursors::{decode_id_cursor, encode_id_cursor, get_id_cursor_height};
+use super::cursors::{
+    decode_id_cursor, decode_rank_cursor, encode_id_cursor, encode_rank_cursor,
+    get_id_cursor_height, get_rank_cursor_height,
+};
 use crate::Index;
 use crate::page::PageBuilder;
 use crate::records::RecordIndex;
@@ -122,6 +125,23 @@ impl Index {
         })
     }
 
+    /// Reads a list for a `read` that returns the next rank.
+    pub(super) fn read_rank_page<R>(
+        &self,
+        page: PageRequest,
+        read: impl FnOnce(&RecordIndex) -> CursorPage<R>,
+    ) -> RecordPageResult<R> {
+        let min_height = page.min_height.max(get_rank_cursor_height(page));
+        // A node that lacks the version would read a height as part of the ID, and skip entries.
+        let has_height = self.chain.get_version().has_heights_in_rank_cursors();
+        self.read_cursor_page(PageRequest { min_height, ..page }, |records| {
+            let (entries, next_rank) = read(records);
+            let height = records.ledger.get_height();
+            let encode = |rank| if has_height { encode_rank_cursor(height, rank).0 } else { rank };
+            (entries, next_rank.map(encode))
+        })
+    }
+
     pub(super) fn list_listings(
         &self,
         filter: ListingFilter,
@@ -129,9 +149,10 @@ impl Index {
     ) -> RecordPageResult<Item> {
         let ListingFilter { collection, min_price, max_price, .. } = filter;
         let order = self.select_order(filter)?;
-        if order == ListingOrder::Id {
-            self.check_height(get_id_cursor_height(page))?;
-        }
+        self.check_height(match order {
+            ListingOrder::Id => get_id_cursor_height(page),
+            _ => get_rank_cursor_height(page),
+        })?;
         collection.map_or(Ok(()), |id| self.check_record::<Collection>("collection", id.0))?;
         let plain_scope =
             filter.asset.is_none_or(|asset| asset == AssetId::COIN).then_some(collection);
@@ -150,10 +171,8 @@ impl Index {
         }
         let min_key = (min_price.unwrap_or(Amount(0)), 0);
         let max_key = (max_price.unwrap_or(Amount(u64::MAX)), u64::MAX);
-        let start = page
-            .list
-            .cursor
-            .map(|Cursor(value)| (Amount((value >> u64::BITS) as u64), value as u64));
+        let start = (page.list.cursor.map(decode_rank_cursor))
+            .map(|(_, rank)| (Amount((rank >> u64::BITS) as u64), rank as u64));
         let is_ascending = order == ListingOrder::PriceAscending;
         let range = if is_ascending {
             start.unwrap_or(min_key).max(min_key)..=max_key
@@ -174,7 +193,7 @@ impl Index {
                 collect_items(records, keys.map(|key| key.1), page)
             }
         };
-        self.read_cursor_page(page, |records| {
+        self.read_rank_page(page, |records| {
             let (entries, next_entry) = read(records);
             let next_cursor = next_entry.map(|RecordEntry { id, record }| {
                 u128::from(record.get_listing().map_or(0, |listing| listing.price.0)) << u64::BITS
@@ -199,7 +218,7 @@ impl Index {
         }
     }
 
-    pub(super) fn read_cursor_page<R>(
+    fn read_cursor_page<R>(
         &self,
         page: PageRequest,
         read: impl FnOnce(&RecordIndex) -> CursorPage<R>,

@@ -54,6 +54,22 @@ fn orders_the_offers_for_an_issuer_without_the_royalty() {
 }
 
 #[test]
+fn lagging_node_refuses_the_cursor_of_an_offer() {
+    let ((chain, item), directories) = (create_chain(), [(); 2].map(|()| TempDir::new().unwrap()));
+    let node = Node::start(&chain, directories[0].path());
+    let lagging_node = Node::start(&create_chain().0, directories[1].path());
+    chain.execute_operations(&[(2, build_offer((OfferTarget::Item(item), 1), (0, 1), 99, None))]);
+    let filter = OfferFilter::Best(OfferTarget::Item(item), AssetId::COIN);
+    let mut request = node.create_request(None);
+    request.list.limit = 2;
+    let page = node.read_when_ready(|index| index.read_offers(filter, request)).unwrap();
+    assert_eq!(list_offers(&lagging_node, item), [1, 0]);
+    let request = lagging_node.create_request(Some(page.next_cursor.unwrap()));
+    let error = lagging_node.index.read_offers(filter, request).unwrap_err();
+    assert_eq!(error.code, api::ErrorCode::HeightNotReached);
+}
+
+#[test]
 fn lists_no_offer_for_a_burned_item() {
     let ((chain, item), directory) = (create_chain(), TempDir::new().unwrap());
     let node = Node::start(&chain, directory.path());

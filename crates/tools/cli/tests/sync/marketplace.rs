@@ -8,14 +8,13 @@ use dervanta_devnet::testing::{WAIT_TIMEOUT, wait_until};
 use dervanta_types::api::{ErrorCode, ReadOptions};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
-use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tokio::process::Command;
 
 use crate::support::{Cluster, EXECUTABLE, INSTALLATION_EVENT};
 
 /// Returns the `first_height` and all entries of `list`, from a node at the height of node 0.
-async fn read_list<T: DeserializeOwned>(
+async fn read_list<T>(
     cluster: &Cluster,
     node_index: usize,
     list: List<T>,
@@ -75,6 +74,7 @@ async fn check_index(cluster: &Cluster) -> Height {
         }
         let id = body.compute_id(&chain_id);
         let expected = archive.get_transaction(id, ReadOptions::default()).await.unwrap();
+        let expected = expected.into_known().unwrap();
         assert_eq!((expected.sender, &expected.operation), (body.sender, &body.operation));
         let history =
             read_list(cluster, 1, List::for_history(body.sender).with_from_height(first_height))
@@ -198,9 +198,10 @@ async fn client_lists_a_block_and_finds_its_transactions_by_id() {
         .collect();
 
     let entries = read_list(&cluster, 1, List::for_block(height)).await.1;
-    assert_eq!(entries.iter().map(|entry| entry.id).collect::<Vec<_>>(), expected_ids);
-    for entry in entries {
-        assert_eq!(client.get_unverified_transaction(entry.id).await, Ok(entry));
+    let ids = entries.iter().map(|entry| entry.clone().into_known().unwrap().id);
+    assert_eq!(ids.collect::<Vec<_>>(), expected_ids);
+    for (id, entry) in expected_ids.into_iter().zip(entries) {
+        assert_eq!(client.get_unverified_transaction(id).await, Ok(entry));
     }
     let result = client.get_unverified_transaction(TransactionId([7; 32])).await;
     let Err(ClientError::Exhausted { error, .. }) = result else {

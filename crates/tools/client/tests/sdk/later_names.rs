@@ -51,11 +51,13 @@ async fn history_continues_after_a_later_operation() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the block's list fails")]
-async fn known_issue_list_of_a_block_fails_at_a_later_operation() {
+async fn list_of_a_block_and_a_lookup_report_a_later_operation() {
     let (client, list) = (connect_list_node().await, List::for_block(Height(1)));
-    let result = client.get_unverified_list(&list, ListOptions::default()).await;
-    result.expect("known issue: the block's list fails");
+    let entries = client.get_unverified_list(&list, ListOptions::default()).await.unwrap().entries;
+    assert_eq!(entries[0], ExecutedTransaction::Other(OTHER_ENTRY));
+    assert!(matches!(entries[1], ExecutedTransaction::Known(_)));
+    let client = connect_constant_node(create_entry("added").to_string()).await;
+    assert_eq!(client.get_unverified_transaction(ID).await.as_ref(), Ok(&entries[0]));
 }
 
 #[tokio::test]
@@ -89,5 +91,5 @@ async fn reads_the_transaction_with_the_longest_json() {
     let mut entry = create_entry("transfer");
     entry["extensions"] = json!([TransactionExtension::Group(group.into())]);
     let client = connect_constant_node(entry.to_string()).await;
-    client.get_unverified_transaction(ID).await.unwrap();
+    client.get_unverified_transaction(ID).await.unwrap().into_known().unwrap();
 }
