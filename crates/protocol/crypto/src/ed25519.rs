@@ -1,29 +1,25 @@
 //! Ed25519 signatures under the ZIP-215 rules, so that batch and single verification agree.
 //!
 //! The signed bytes are `varint(namespace length) || namespace || payload`. `ed25519-zebra` is the
-//! reference implementation. A batch uses `dervanta-edwards` on CPUs with AVX2, and a single check
-//! uses `commonware-cryptography-curve25519` on CPUs with AVX-512 IFMA.
+//! reference implementation. Verification uses `commonware-cryptography-curve25519` on CPUs with
+//! AVX-512 IFMA, where its batches are about three times as fast.
 
 mod cache;
-mod challenge;
-#[cfg(target_arch = "x86_64")]
-mod vector_batch;
 
 use std::fmt;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use commonware_codec::{Copying, DecodeExt};
+use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing as commonware;
+use commonware_parallel::Sequential;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra as zebra;
 use zeroize::ZeroizeOnDrop;
 
 pub use self::cache::SignatureCache;
-use self::challenge::{Challenge, hash_challenges};
 use crate::{Ed25519PublicKey, Ed25519Signature};
 
-/// Fewer signatures take less time singly.
-const MIN_BATCH_LENGTH: usize = 5;
 /// Number of signatures in each batch of the search in [`find_invalid`].
 const SEARCH_CHUNK_LENGTH: usize = 64;
 
@@ -87,12 +83,16 @@ impl SignedMessage<'_> {
             .is_ok()
     }
 
-    /// Decoding only copies the bytes; points are validated during verification.
     fn verify_with_commonware(&self) -> bool {
+        let (public_key, signature) = self.decode_for_commonware();
+        public_key.verify(self.namespace, self.payload, &signature)
+    }
+
+    /// Decoding only copies the bytes; points are validated during verification.
+    fn decode_for_commonware(&self) -> (commonware::VerifyingKey, commonware::Signature) {
         let public_key = commonware::VerifyingKey::decode(Copying(&self.public_key.0));
         let signature = commonware::Signature::decode(Copying(&self.signature.0));
-        let signature = signature.expect("a signature has 64 bytes");
-        public_key.expect("a key has 32 bytes").verify(self.namespace, self.payload, &signature)
+        (public_key.expect("a key has 32 bytes"), signature.expect("a signature has 64 bytes"))
     }
 }
 
@@ -112,22 +112,12 @@ pub fn verify_signature(
 /// The check is randomized, and accepts an invalid batch with probability about `2^-128`.
 #[must_use]
 pub fn verify_batch(messages: &[SignedMessage<'_>]) -> bool {
-    verify_hashed_batch(messages, &hash_challenges(messages))
-}
-
-/// Performs [`verify_batch`] with the `challenges` of `messages`.
-#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables, reason = "zebra hashes itself"))]
-fn verify_hashed_batch(messages: &[SignedMessage<'_>], challenges: &[Challenge]) -> bool {
-    if messages.len() < MIN_BATCH_LENGTH {
-        return messages.iter().all(SignedMessage::verify_single);
+    match messages {
+        [] => true,
+        [message] => message.verify_single(),
+        _ if is_commonware_selected() => verify_batch_with_commonware(messages),
+        _ => verify_batch_with_zebra(messages),
     }
-    #[cfg(target_arch = "x86_64")]
-    if let Some(instruction_set) = dervanta_edwards::InstructionSet::iter_available().next()
-        && !is_reference_verifier_selected()
-    {
-        return vector_batch::verify_batch(instruction_set, messages, challenges);
-    }
-    verify_batch_with_zebra(messages)
 }
 
 /// Makes this process verify signatures with the reference implementation, whatever its CPU.
@@ -172,12 +162,6 @@ pub fn is_weak_key(public_key: &Ed25519PublicKey) -> bool {
 /// Prefixes `namespace` with its length in unsigned LEB128, and appends `payload`.
 fn frame_message(namespace: &[u8], payload: &[u8]) -> Vec<u8> {
     let mut message = Vec::with_capacity(1 + namespace.len() + payload.len());
-    append_framed_message(namespace, payload, &mut message);
-    message
-}
-
-/// Appends [`frame_message`] to `message`.
-fn append_framed_message(namespace: &[u8], payload: &[u8], message: &mut Vec<u8>) {
     let mut remaining_length = namespace.len();
     while remaining_length >= 0x80 {
         message.push(remaining_length as u8 | 0x80);
@@ -186,14 +170,11 @@ fn append_framed_message(namespace: &[u8], payload: &[u8], message: &mut Vec<u8>
     message.push(remaining_length as u8);
     message.extend_from_slice(namespace);
     message.extend_from_slice(payload);
-}
-
-fn is_reference_verifier_selected() -> bool {
-    IS_REFERENCE_VERIFIER_SELECTED.load(Ordering::Relaxed)
+    message
 }
 
 fn is_commonware_selected() -> bool {
-    has_avx512_ifma() && !is_reference_verifier_selected()
+    has_avx512_ifma() && !IS_REFERENCE_VERIFIER_SELECTED.load(Ordering::Relaxed)
 }
 
 fn has_avx512_ifma() -> bool {
@@ -213,6 +194,21 @@ fn verify_batch_with_zebra(messages: &[SignedMessage<'_>]) -> bool {
         ));
     }
     verifier.verify(rand::rng()).is_ok()
+}
+
+fn verify_batch_with_commonware(messages: &[SignedMessage<'_>]) -> bool {
+    let entries = Vec::from_iter(messages.iter().map(SignedMessage::decode_for_commonware));
+    commonware::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &entries,
+        |index, (public_key, signature)| BatchEntry {
+            namespace: messages[index].namespace,
+            message: messages[index].payload,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
 }
 
 #[cfg(test)]

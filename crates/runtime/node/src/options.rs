@@ -99,8 +99,8 @@ pub struct NodeOptions {
     /// A trusted URL that serves a current checkpoint, for when every other one has expired.
     #[arg(long = "checkpoint-url", value_name = "URL")]
     pub checkpoint_urls: Vec<String>,
-    /// Verify account signatures with ed25519-zebra on any CPU. A batch then takes up to six times
-    /// as long; use it if an advisory affects the default verifier.
+    /// Verify account signatures with ed25519-zebra also on a CPU with AVX-512 IFMA. That takes about
+    /// three times as long; use it if an advisory affects the default verifier.
     // journal/mixed-fleet-emulation.md has the reasons.
     #[arg(long)]
     pub reference_verifier: bool,

@@ -39,7 +39,7 @@ pub struct MachineClass {
     pub uplink_mbit_per_second: Option<f64>,
     /// The node's `--fsync-delay-ms`.
     pub fsync_delay_ms: Option<u16>,
-    /// Whether the node has `--reference-verifier`, which it would use without AVX2.
+    /// Whether the node has `--reference-verifier`, which it would use without AVX-512 IFMA.
     #[serde(default)]
     pub reference_verifier: bool,
     /// Whether the machine drops the connection attempts of other nodes.

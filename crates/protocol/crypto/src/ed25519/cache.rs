@@ -1,58 +1,44 @@
 //! The signatures that were recently found valid. Retries put copies of a transaction into several
 //! lanes, and a producer checks an entry before it verifies its own batch.
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashSet, HashSetExt};
 use parking_lot::Mutex;
 
-use super::challenge::{Challenge, hash_challenges, split_signature};
-use super::{SignedMessage, is_reference_verifier_selected, search_invalid, verify_hashed_batch};
+use super::{SignedMessage, search_invalid, verify_batch};
+use crate::Hash;
+use crate::merkle::hash_leaves;
 
-/// The slots take 2 MiB. At 3,000 signatures a second, nine of ten are still there after a second.
-const SLOT_COUNT: usize = 1 << 15;
+/// The slots take 2 MiB. At 3,000 signatures a second, 19 of 20 are still there after a second.
+const SLOT_COUNT: usize = 1 << 16;
 
-/// Half of a signature's challenge, which covers its key, its message and its nonce, and all of its
-/// response. Equal fingerprints thus have equal verdicts, unless 256 bits of SHA-512 collide.
-type Fingerprint = [u128; 4];
-
-/// A signature that awaits its verdict.
-#[derive(Clone, Copy)]
-struct Candidate {
-    fingerprint: Fingerprint,
-    /// Further bits of the challenge.
-    hash: usize,
+/// Returns for each of `messages` a hash of everything that determines its verdict.
+fn compute_fingerprints(messages: &[SignedMessage<'_>]) -> Vec<Hash> {
+    hash_leaves(messages, |message, buffer| {
+        buffer.extend_from_slice(&message.public_key.0);
+        buffer.extend_from_slice(&message.signature.0);
+        buffer.extend_from_slice(&(message.namespace.len() as u64).to_le_bytes());
+        buffer.extend_from_slice(message.namespace);
+        buffer.extend_from_slice(message.payload);
+    })
 }
 
-impl Candidate {
-    fn new(message: &SignedMessage<'_>, challenge: &Challenge) -> Self {
-        let ([_, response], (words, _)) = (split_signature(message), challenge.as_chunks());
-        let (response_words, _) = response.as_chunks();
-        let fingerprint = [words[0], words[1], response_words[0], response_words[1]];
-        let hash = u128::from_le_bytes(words[2]) as usize;
-        Self { fingerprint: fingerprint.map(u128::from_le_bytes), hash }
-    }
+fn get_slot_index(fingerprint: &Hash) -> usize {
+    u32::from_le_bytes(fingerprint.0.as_chunks().0[0]) as usize % SLOT_COUNT
 }
 
 /// Verifies each signature once while it stays in a table of fixed size. No verdict depends on the
 /// table's content.
+#[derive(Default)]
 pub struct SignatureCache {
-    /// A new signature replaces the one in its slot.
-    slots: Mutex<Vec<Fingerprint>>,
-}
-
-impl Default for SignatureCache {
-    fn default() -> Self {
-        Self { slots: Mutex::new(vec![[0; 4]; SLOT_COUNT]) }
-    }
+    /// Empty until the first use. A new fingerprint replaces the one in its slot.
+    slots: Mutex<Vec<Hash>>,
 }
 
 impl SignatureCache {
-    /// Performs [`verify_batch`](super::verify_batch).
+    /// Performs [`verify_batch`].
     #[must_use]
     pub fn verify_batch(&self, messages: &[SignedMessage<'_>]) -> bool {
-        if is_reference_verifier_selected() {
-            return super::verify_batch(messages);
-        }
-        self.verify_new_signatures(messages, verify_hashed_batch)
+        self.verify_new_signatures(messages, verify_batch)
     }
 
     /// Performs [`find_invalid`](super::find_invalid).
@@ -64,35 +50,23 @@ impl SignatureCache {
     fn verify_new_signatures(
         &self,
         messages: &[SignedMessage<'_>],
-        verify_batch: impl FnOnce(&[SignedMessage<'_>], &[Challenge]) -> bool,
+        verify_batch: impl FnOnce(&[SignedMessage<'_>]) -> bool,
     ) -> bool {
-        let mut challenges = hash_challenges(messages);
-        let get_candidate = |index: usize| Candidate::new(&messages[index], &challenges[index]);
+        let mut candidates =
+            Vec::from_iter(compute_fingerprints(messages).into_iter().zip(messages));
         let slots = self.slots.lock();
-        let mut indices = Vec::from_iter(0..messages.len());
-        indices.retain(|&index| {
-            let Candidate { fingerprint, hash } = get_candidate(index);
-            slots[hash % SLOT_COUNT] != fingerprint
-        });
+        candidates
+            .retain(|(fingerprint, _)| slots.get(get_slot_index(fingerprint)) != Some(fingerprint));
         drop(slots);
-        let mut first_indices = HashMap::with_capacity(indices.len());
-        indices.retain(|&index| {
-            let Candidate { fingerprint, hash } = get_candidate(index);
-            let first_index = *first_indices.entry(hash).or_insert(index);
-            first_index == index || get_candidate(first_index).fingerprint != fingerprint
-        });
-
-        let messages = Vec::from_iter(indices.iter().map(|&index| messages[index]));
-        for (new_index, &index) in indices.iter().enumerate() {
-            challenges[new_index] = challenges[index];
-        }
-        challenges.truncate(indices.len());
-        let is_valid = verify_batch(&messages, &challenges);
-        if is_valid {
+        let mut fingerprints = HashSet::with_capacity(candidates.len());
+        let new_candidates =
+            candidates.iter().filter(|(fingerprint, _)| fingerprints.insert(fingerprint));
+        let is_valid = verify_batch(&Vec::from_iter(new_candidates.map(|&(_, &message)| message)));
+        if is_valid && !fingerprints.is_empty() {
             let mut slots = self.slots.lock();
-            for (message, challenge) in messages.iter().zip(&challenges) {
-                let Candidate { fingerprint, hash } = Candidate::new(message, challenge);
-                slots[hash % SLOT_COUNT] = fingerprint;
+            slots.resize(SLOT_COUNT, Hash::ZERO);
+            for fingerprint in fingerprints {
+                slots[get_slot_index(fingerprint)] = *fingerprint;
             }
         }
         is_valid
@@ -125,11 +99,10 @@ mod tests {
             SignedMessage { public_key, namespace, payload, signature }
         });
         let mut verified_count = 0;
-        let is_valid =
-            cache.verify_new_signatures(&Vec::from_iter(messages), |messages, hashes| {
-                verified_count = messages.len();
-                verify_hashed_batch(messages, hashes)
-            });
+        let is_valid = cache.verify_new_signatures(&Vec::from_iter(messages), |messages| {
+            verified_count = messages.len();
+            verify_batch(messages)
+        });
         (is_valid, verified_count)
     }
 

@@ -1,4 +1,4 @@
-//! Differential tests of the single and batch verification of every implementation.
+//! Differential tests of the single and batch verification of both libraries.
 //!
 //! `commonware` runs its portable backend on a CPU without AVX-512 IFMA, so an upgrade must be
 //! tested on a CPU that has it.
@@ -43,11 +43,7 @@ fn assert_verifiers_agree(entry: Entry, expected: bool) {
 
 fn assert_batch_verdict(messages: &[SignedMessage<'_>], expected: bool) {
     assert_eq!(verify_batch_with_zebra(messages), expected, "{messages:?}");
-    #[cfg(target_arch = "x86_64")]
-    for set in dervanta_edwards::InstructionSet::iter_available() {
-        let is_valid = vector_batch::verify_batch(set, messages, &hash_challenges(messages));
-        assert_eq!(is_valid, expected, "{set:?} {messages:?}");
-    }
+    assert_eq!(verify_batch_with_commonware(messages), expected, "{messages:?}");
 }
 
 /// Returns the 8 canonical and 6 non-canonical encodings of the points of small order.
