@@ -13,7 +13,7 @@ use crate::{Action, Artifact, Message, Route, Subject};
 pub(super) enum Verdict {
     /// Valid and new: stored, and due to be relayed.
     Accepted,
-    /// Already known, of no use, or postponed.
+    /// Already known or of no use.
     Ignored,
     /// No correct node sends this.
     Invalid(BanCause),
@@ -161,7 +161,7 @@ impl Replica {
             return;
         }
         let verdict = match &artifact {
-            Artifact::Proposal(proposal) => self.handle_proposal(peer, route, proposal),
+            Artifact::Proposal(proposal) => self.handle_proposal(peer, proposal),
             Artifact::CollectorOffer(offer) => self.handle_collector_offer(offer),
             Artifact::Certificate(certificate) => self.handle_certificate(certificate, None),
             Artifact::NotarizedCertificate(certificate, notarization) => {
@@ -193,6 +193,7 @@ impl Replica {
     fn is_superseded(&mut self, artifact: &Artifact) -> bool {
         let Artifact::Proposal(proposal) = artifact else { return false };
         let rank = self.round.get_slots().and_then(|slots| slots.find_rank(proposal.signer));
-        rank.is_some_and(|rank| self.is_superseded_now(rank))
+        let ranking = self.rank_proposals();
+        rank.is_some_and(|rank| self.is_rank_superseded(&ranking, rank))
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    BlockId, Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, compute_proposal_payload,
+    Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, compute_proposal_payload,
 };
 
 use super::Replica;
@@ -14,8 +14,7 @@ use super::round::{PendingBlock, Round, Selection};
 use crate::environment::Environment;
 use crate::timing::is_recovery_view;
 use crate::{
-    Action, Artifact, PUBLIC_RANK_COUNT, Proposal, Rank, Route, SafetyRecord, TicketInput,
-    TicketRole,
+    Action, Artifact, PUBLIC_RANK_COUNT, Proposal, Rank, SafetyRecord, TicketInput, TicketRole,
 };
 
 impl Round {
@@ -78,7 +77,8 @@ impl Replica {
         }
         let is_fresh = safety.finality.get_skip_floor() == View(0);
         let repeated_id = safety.finality.get_block_to_repeat();
-        if self.is_superseded_now(rank) {
+        let ranking = self.rank_proposals();
+        if self.is_rank_superseded(&ranking, rank) {
             return;
         }
         let header = if is_fresh {
@@ -138,57 +138,29 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_proposal(
-        &mut self,
-        peer: ValidatorId,
-        route: Route,
-        proposal: &Proposal,
-    ) -> Verdict {
-        let Some(slots) = self.round.get_slots().filter(|slots| slots.view == proposal.view) else {
+    pub(super) fn handle_proposal(&mut self, peer: ValidatorId, proposal: &Proposal) -> Verdict {
+        let Proposal { view, signer, header, signature, .. } = proposal;
+        let Some(slots) = self.round.get_slots().filter(|slots| slots.view == *view) else {
             return Verdict::Ignored;
         };
-        if slots.has_proposal(proposal) {
-            return Verdict::Ignored;
-        }
-        // A second proposal shows an equivocation, or that one of the two has a false ticket.
-        self.verify_postponed_proposals(|held| held.proposal.signer == proposal.signer);
-        let block_id = proposal.header.compute_id();
-        match self.find_postponable_rank(route, &block_id, proposal) {
-            Some(rank) if self.is_signed(&block_id, proposal) => {
-                self.postpone_proposal(peer, rank, block_id, proposal);
-                Verdict::Ignored
-            }
-            _ => self.verify_proposal(peer, block_id, proposal),
-        }
-    }
-
-    fn is_signed(&self, block_id: &BlockId, proposal: &Proposal) -> bool {
-        let Proposal { view, signer, header, signature, .. } = proposal;
-        let payload = compute_proposal_payload(&self.env.chain_id, header.height, *view, block_id);
-        let validators = &self.round.context.validators;
-        validators.get_position(*signer).is_some_and(|position| {
-            let keys = validators.get_keys();
-            keys.verify_identity(position, PROPOSAL_NAMESPACE, &payload.0, signature)
-        })
-    }
-
-    /// Stores `proposal` of the current view from `peer`, if it is valid and new.
-    pub(super) fn verify_proposal(
-        &mut self,
-        peer: ValidatorId,
-        block_id: BlockId,
-        proposal: &Proposal,
-    ) -> Verdict {
-        let Proposal { view, signer, header, .. } = proposal;
-        let Some(slots) = self.round.get_slots() else { return Verdict::Ignored };
-        let height = header.height;
+        let (height, block_id) = (header.height, header.compute_id());
         let Some(rank) = self.round.verify_rank(proposal) else {
             return Verdict::Invalid(BanCause::UnrankedProposer { height, view: *view, block_id });
         };
         if slots.ranks.get(&rank).is_some_and(|slot| !slot.accepts_proposal(&block_id)) {
             return Verdict::Ignored;
         }
-        if !self.is_signed(&block_id, proposal) || !self.accept_header(peer, block_id, header) {
+        let payload = compute_proposal_payload(&self.env.chain_id, header.height, *view, &block_id);
+        let validators = &self.round.context.validators;
+        let is_signed = validators.get_position(*signer).is_some_and(|position| {
+            validators.get_keys().verify_identity(
+                position,
+                PROPOSAL_NAMESPACE,
+                &payload.0,
+                signature,
+            )
+        });
+        if !is_signed || !self.accept_header(peer, block_id, header) {
             return Verdict::Invalid(BanCause::InvalidProposal { height, view: *view, block_id });
         }
         if *signer == self.env.local_id

@@ -8,7 +8,6 @@ mod collector;
 mod early_prepare;
 mod notary;
 mod participation;
-mod postponing;
 mod proposer;
 mod relay;
 mod responses;
