@@ -29,7 +29,8 @@ impl ChainView {
         let quote = Quote {
             height: Height(0),
             timestamp_ms: genesis.timestamp_ms,
-            version: dervanta_types::ProtocolVersion::from_number(genesis.version),
+            // Its fees are the highest, so each maximum fee suffices in every version.
+            version: dervanta_types::ProtocolVersion::LATEST,
             prices: history.read_model().prices,
             state_bytes,
             parameters: genesis.parameters.clone(),
