@@ -175,6 +175,25 @@ async fn plays_with_a_scoped_key_and_proves_the_result_after_a_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn play_names_and_protects_both_tied_prizes() {
+    let market = Market::start().await;
+    market.create_currency();
+    market.run_as(0, "prize-table create Cards --kind series --price 2.5 --asset 1 --outcome 1:edition:0 --outcome 1:coins:7");
+    let play = "prize-table play 0 --total 2.5 --asset 1";
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_dervanta"))
+        .current_dir(market.workspace.get_path(""))
+        .env_clear()
+        .args(Market::format_command(1, play).split_whitespace())
+        .output()
+        .unwrap();
+    let notes = String::from_utf8_lossy(&output.stderr);
+    let expected = "a new item of collection 0, 1 in 2.0; 7 coins, 1 in 2.0; the purchase fails with fewer than 2 left in total";
+    assert!(output.status.success() && notes.contains(expected), "{notes}");
+    assert!(!notes.contains("Not protected"), "{notes}");
+    market.assert_failure(1, &format!("{play} --min-top-prizes 2"), "min_stock");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn demo_tables_give_proofs_that_no_node_can_alter() {
     let market = Market::start().await;
     let manifest = market.devnet.get_manifest();
