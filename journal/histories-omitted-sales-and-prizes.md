@@ -12,4 +12,4 @@ Three models testing the market sold an item for 0 units of an asset, and found 
 
 **Cost.** Two keys for each prize of a play, and one for each block. The first start reads all trades and plays, and serves no history meanwhile. Released clients show such a prize with the draw 9007199254740991.
 
-**Limit.** The return of an unsold prize to its creator is in no history: `known_issue_history_omits_the_return_of_an_unsold_prize`. A draw's is implied by its `draw` event.
+**Returned prizes.** The return of an unsold prize to its creator was in no history either. It is now an entry of the kind `return`: `history_has_the_return_of_each_unsold_prize`. Released clients fail at a new kind, and would show an entry of the kind `prize` as a win. A node therefore sends these only for `returns=true`, which both SDKs request, and omit for a node that refuses it. An older partition holds no record of a returned item, so its heights stay without returns.

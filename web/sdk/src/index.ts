@@ -138,6 +138,7 @@ export type {
   BlockEntry,
   HistoryEntry,
   OtherEntry,
+  ReturnEntry,
   TransactionEntry,
   WithId,
 } from './schema/marketplace.js';

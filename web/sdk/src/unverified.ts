@@ -1,6 +1,7 @@
 /** Reads whose answers have no proof. */
 
 import type { ChainView } from './chain-view.js';
+import { ResponseError } from './errors.js';
 import type { Endpoints, ReadOptions } from './network/endpoints.js';
 import { NodeClient, type NodeRequest } from './network/node-client.js';
 import {
@@ -79,6 +80,9 @@ import {
 } from './schema/api.js';
 import type { CallOptions } from './timing.js';
 import { checkOptions, copyOptions } from './unknown-keys.js';
+
+/** A node of an earlier release refuses the parameters of `recentQuery`, and is asked without them. */
+type ListRequest = NodeRequest & { recentQuery?: NodeRequest['query'] };
 
 const PAGE_SIZE = defineInteger(1, MAX_PAGE_SIZE);
 const LISTING_FILTER = defineRecord({
@@ -245,7 +249,8 @@ export class UnverifiedReader {
 
   /** Lists the transactions and prizes of `account`, newest first. */
   listAccountHistory(account: number, options: HistoryOptions = {}): PagedList<HistoryEntry> {
-    return this.#createHistoryList(HISTORY_ENTRY, getAccountRequest(account, 'history'), options);
+    const request = { ...getAccountRequest(account, 'history'), recentQuery: { returns: true } };
+    return this.#createHistoryList(HISTORY_ENTRY, request, options);
   }
 
   /** Lists the changes of the coins of `account`, or of `options.asset`, oldest first. */
@@ -389,14 +394,18 @@ export class UnverifiedReader {
 
   #createList<T>(
     entry: Parser<T>,
-    { path, query }: NodeRequest,
+    { path, query, recentQuery }: ListRequest,
     { limit, signal }: ListOptions,
     needsIndex = true,
     defineParser = definePage,
   ): PagedList<T> {
     if (limit !== undefined) checkArgument('limit', PAGE_SIZE, limit);
     return new PagedList((cursor, minHeight = 0) => {
-      const request = { path, query: { ...query, limit, cursor: cursor ?? undefined } };
+      const request = {
+        path,
+        recentQuery,
+        query: { ...query, limit, cursor: cursor ?? undefined },
+      };
       return this.#readCurrent(
         defineParser(entry),
         request,
@@ -408,19 +417,19 @@ export class UnverifiedReader {
 
   #createHistoryList<T>(
     entry: Parser<T>,
-    { path }: NodeRequest,
+    request: ListRequest,
     options: HistoryOptions,
   ): PagedList<T> {
     checkOptions(options, { limit: true, fromHeight: true });
     const { fromHeight } = options;
     if (fromHeight !== undefined) checkArgument('fromHeight', U53, fromHeight);
-    return this.#createList(entry, { path, query: { from_height: fromHeight } }, options);
+    return this.#createList(entry, { ...request, query: { from_height: fromHeight } }, options);
   }
 
   /** Reads current state, from at least the highest verified height and `minHeight`. */
   #readCurrent<T>(
     parser: Parser<T>,
-    { path, query }: NodeRequest,
+    { path, query, recentQuery }: ListRequest,
     options: ReadOptions,
     minHeight = 0,
   ) {
@@ -428,7 +437,18 @@ export class UnverifiedReader {
     return this.endpoints.readWithFailover((node, signal) => {
       const readQuery = this.view.getReadQuery();
       readQuery.min_height = Math.max(readQuery.min_height, minHeight);
-      return node.fetchJson(parser, { path, query: { ...query, ...readQuery } }, signal);
+      const fetchAnswer = (furtherQuery?: NodeRequest['query']) =>
+        node.fetchJson(
+          parser,
+          { path, query: { ...query, ...readQuery, ...furtherQuery } },
+          signal,
+        );
+      if (!recentQuery) return fetchAnswer();
+      return fetchAnswer(recentQuery).catch((error: unknown) => {
+        if (error instanceof ResponseError && error.code === 'invalid_request')
+          return fetchAnswer();
+        throw error;
+      });
     }, options);
   }
 

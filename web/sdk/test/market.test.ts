@@ -492,6 +492,35 @@ test('a play is refused once either of two tied items is won', async () => {
   });
 });
 
+test('a history has the prizes that a closed table returns, unless the node lacks them', async () => {
+  const { id: account, signer } = await createAccount(5000n);
+  const prize = { type: 'amount', asset: COIN, amount: 4n } as const;
+  const table = await createRecord(signer, {
+    ...describeTable('series'),
+    outcomes: [{ weight: 2, prize }],
+  });
+  const { height } = await applyOperation(signer, { type: 'close_table', table });
+  const readReturns = async ({ unverified }: typeof client) =>
+    (await collectElements(unverified.listAccountHistory(account))).filter(
+      ({ kind }) => kind === 'return',
+    );
+  await expect
+    .poll(() => readReturns(client), { timeout: 60_000 })
+    .toEqual([
+      {
+        kind: 'return',
+        height: height + 1,
+        draw: null,
+        table,
+        prize: { type: 'coins', amount: 8n },
+      },
+    ]);
+  const earlierNodeUrl = await startProxy(nodeUrl, /returns=/, ({ url, forward }) =>
+    forward(url.replace('returns=', 'unknown=')),
+  );
+  expect(await readReturns(await connectClient({ endpoints: [earlierNodeUrl] }))).toEqual([]);
+});
+
 test('a precheck states amounts in whole units, and compares a new holding with maxFee', async () => {
   const { signer } = await createAccount(1000n);
   await applyOperation(seller, {

@@ -350,6 +350,19 @@ pub struct WinningPlay {
     pub play_index: u32,
 }
 
+/// A prize that nobody won, and that a block returned to the creator of its draw or table.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReturnEntry {
+    /// Height of the block that finished the draw or closed the table.
+    pub height: Height,
+    /// The draw, unless a table held the prize.
+    pub draw: Option<DrawId>,
+    /// The table, unless a draw held the prize.
+    pub table: Option<TableId>,
+    /// An item, or the amount of one or more prizes.
+    pub prize: Prize,
+}
+
 /// What a client can read of an entry or an event with a name that a later release has added.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OtherEntry {
@@ -367,6 +380,8 @@ pub enum AccountHistoryEntry {
     Transaction(TransactionEntry),
     /// The account won the prize.
     Prize(PrizeEntry),
+    /// The account got its own prize back. Only a request with `returns=true` has such entries.
+    Return(ReturnEntry),
     /// A client reads an entry with a name that a later release has added as this.
     #[serde(skip_deserializing)]
     Other(OtherEntry),

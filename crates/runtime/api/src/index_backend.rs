@@ -18,6 +18,8 @@ pub struct PageRequest {
     pub list: ListOptions,
     /// The heights of a list of tickets, history entries or trades.
     pub range: HistoryRange,
+    /// Whether an account's history has the returned prizes.
+    pub has_returns: bool,
     /// The read fails with `height_not_reached` while the index is below this height.
     pub min_height: Height,
 }

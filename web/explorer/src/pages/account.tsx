@@ -251,7 +251,25 @@ function renderTicketRow(account: number, entry: TicketEntry) {
   );
 }
 
+function ReturnRow({ height, draw, table, prize }: Extract<HistoryEntry, { kind: 'return' }>) {
+  return (
+    <li>
+      <div>
+        <p>
+          Got <PrizeLabel prize={prize} /> back from{' '}
+          <IndexLink kind={table === null ? 'draw' : 'table'} index={table ?? draw ?? 0} />
+        </p>
+        <p class="muted small">
+          without a winner in <IndexLink kind="block" index={height} />
+        </p>
+      </div>
+      <Badge tone="neutral">Return</Badge>
+    </li>
+  );
+}
+
 function renderHistoryRow(entry: HistoryEntry) {
+  if (entry.kind === 'return') return <ReturnRow {...entry} />;
   if (entry.kind !== 'prize') return <TransactionRow key={entry.id} entry={entry} />;
   const { play } = entry;
   return (

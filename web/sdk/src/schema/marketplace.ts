@@ -14,6 +14,7 @@ import {
   U53,
   U64,
 } from './codec.js';
+import { PRIZE, type Prize } from './draw.js';
 import { GROUP_OUTCOME, type GroupOutcome, OUTCOME, type Outcome } from './outcome.js';
 import { TRANSACTION_BODY, type TransactionBody } from './transaction.js';
 
@@ -57,10 +58,25 @@ export interface OtherEntry {
 /** A transaction in a block's list or in an event. */
 export type BlockEntry = ({ kind: 'transaction' } & TransactionEntry) | OtherEntry;
 
-/** A transaction that concerns an account, or a prize that it won. */
-export type HistoryEntry = BlockEntry | ({ kind: 'prize' } & PrizeEntry);
+/** A prize that nobody won, and that a block returned to the creator of its draw or table. */
+export interface ReturnEntry {
+  height: number;
+  draw: number | null;
+  table: number | null;
+  prize: Prize;
+}
 
-const ENTRY_KIND = defineRecord({ kind: defineEnum(['transaction', 'prize']) });
+/** A transaction that concerns an account, a prize that it won, or its own prize that it got back. */
+export type HistoryEntry =
+  BlockEntry | ({ kind: 'prize' } & PrizeEntry) | ({ kind: 'return' } & ReturnEntry);
+
+const RETURN_ENTRY = defineRecord<ReturnEntry>({
+  height: U53,
+  draw: defineOptional(U53),
+  table: defineOptional(U53),
+  prize: PRIZE,
+});
+const ENTRY_KIND = defineRecord({ kind: defineEnum(['transaction', 'prize', 'return']) });
 const OTHER_ENTRY = defineRecord({ height: U53, id: defineOptional(HASH) });
 
 function defineOpenEntry<T>(parse: Parser<T>['parse']): Parser<T | OtherEntry> {
@@ -83,5 +99,6 @@ export const BLOCK_ENTRY = defineOpenEntry<BlockEntry>((json) => ({
 
 export const HISTORY_ENTRY = defineOpenEntry<HistoryEntry>((json) => {
   const { kind } = ENTRY_KIND.parse(json);
+  if (kind === 'return') return { kind, ...RETURN_ENTRY.parse(json) };
   return kind === 'prize' ? { kind, ...PRIZE_ENTRY.parse(json) } : BLOCK_ENTRY.parse(json);
 });

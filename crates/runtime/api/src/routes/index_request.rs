@@ -78,7 +78,7 @@ impl IndexRequest {
         } else {
             options.min_height.max(node_height)
         };
-        let page = PageRequest { list: *list, range: *range, min_height };
+        let page = PageRequest { list: *list, range: *range, has_returns: false, min_height };
         loop {
             let (index, mut advances) = (self.index.clone(), self.index.subscribe_advances());
             let result = context.read_current_state(*options, move |_, access| {

@@ -108,19 +108,32 @@ async fn list_account_tickets(
     request.read_disk(move |index, page| index.read_tickets(buyer, page)).await
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct HistoryKinds {
+    /// Adds the entries of the kind `return`, at which clients of earlier releases fail.
+    #[serde(default)]
+    returns: bool,
+}
+
 /// Lists an account's transactions and prizes, newest first.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{index}/history",
     tag = "marketplace",
-    params(("index" = AccountId, Path), HistoryRange, ListOptions, FreshnessOptions),
+    params(("index" = AccountId, Path), HistoryKinds, HistoryRange, ListOptions, FreshnessOptions),
     responses((status = 200, body = ListPage<AccountHistoryEntry>), HistoryErrors)
 )]
 async fn list_account_history(
     request: IndexRequest,
     PathValue(account): PathValue<AccountId>,
+    QueryValue(HistoryKinds { returns: has_returns }): QueryValue<HistoryKinds>,
 ) -> PageResult<AccountHistoryEntry> {
-    request.read_disk(move |index, page| index.read_history(account, page)).await
+    request
+        .read_disk(move |index, page| {
+            index.read_history(account, PageRequest { has_returns, ..page })
+        })
+        .await
 }
 
 /// Lists the items that are for sale.

@@ -47,7 +47,7 @@ impl TicketWins {
     }
 }
 
-fn iter_wins(draw: &Draw) -> impl Iterator<Item = (Winner, Prize)> {
+pub(super) fn iter_wins(draw: &Draw) -> impl Iterator<Item = (Winner, Prize)> {
     let winners = match &draw.status {
         DrawStatus::Settled { winners, .. } => &winners[..],
         _ => &[],

@@ -12,8 +12,10 @@ const MAX_KEY_BYTES: usize = 1 + 12 + POSITION_BYTES;
 const ID_PREFIX_BYTES: usize = 8;
 /// A block's prizes take the slots below this one, since settlement precedes its transactions.
 pub(super) const FIRST_TRANSACTION_SLOT: u32 = 1 << 31;
-/// The prizes of plays take the slots from this one, and those of draws the lower ones.
+/// The prizes of plays take the slots from this one.
 pub(super) const FIRST_PLAY_PRIZE_SLOT: u32 = 1 << 30;
+/// Returned prizes take the slots from this one, and the won prizes of draws the lower ones.
+pub(super) const FIRST_RETURN_SLOT: u32 = 1 << 29;
 
 /// The position of an entry in a [`List`], in execution order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +41,10 @@ impl Position {
 
     pub fn is_transaction(self) -> bool {
         self.slot >= FIRST_TRANSACTION_SLOT
+    }
+
+    pub fn is_return(self) -> bool {
+        (FIRST_RETURN_SLOT..FIRST_PLAY_PRIZE_SLOT).contains(&self.slot)
     }
 
     /// Genesis has no entries, so no cursor has height 0.
@@ -114,7 +120,7 @@ pub(super) fn encode_seller_key(item: ItemId) -> Vec<u8> {
 pub(super) enum List {
     /// The end of each indexed block.
     Blocks,
-    /// Every transaction and prize.
+    /// Every transaction, prize and returned prize.
     Events,
     /// The [`Self::Events`] that concern an account.
     History(AccountId),

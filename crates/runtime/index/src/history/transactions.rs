@@ -76,11 +76,17 @@ impl HistoryReader<'_> {
         account: AccountId,
         start: Option<Position>,
         limit: usize,
+        has_returns: bool,
     ) -> EventPage<AccountHistoryEntry> {
-        collect_page(self.scan_backwards(List::History(account), start), limit, |position, _| {
+        let entries = self.scan_backwards(List::History(account), start).filter(|entry| {
+            has_returns || !entry.as_ref().is_ok_and(|(position, _)| position.is_return())
+        });
+        collect_page(entries, limit, |position, _| {
             let value = self.store.load_value(List::Events, position)?;
             Ok(if position.is_transaction() {
                 AccountHistoryEntry::Transaction(decode_transaction(&value)?)
+            } else if position.is_return() {
+                AccountHistoryEntry::Return(decode(&value)?)
             } else {
                 AccountHistoryEntry::Prize(self.decode_prize(position.slot, &value)?)
             })

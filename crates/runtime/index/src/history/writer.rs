@@ -143,6 +143,7 @@ impl HistoryStore {
         if let (Some(trace), Some(state)) = (trace, &state) {
             writer.add_draws(&results, &state.ledger);
             writer.add_plays(&state.ledger);
+            writer.add_returns(&results, &trace);
             writer.add_trace(&trace, &transactions);
             let parent_ledger = parent_state.as_ref().map(|state| &*state.ledger);
             let revert_cost = writer.add_past_accounts(

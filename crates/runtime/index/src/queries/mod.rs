@@ -124,7 +124,9 @@ impl IndexBackend for Index {
     ) -> IndexResult<ListPage<AccountHistoryEntry>> {
         self.check_height(get_event_cursor_height(page))?;
         self.check_account(account)?;
-        self.read_events(page, |reader, start| reader.list_history(account, start, page.list.limit))
+        self.read_events(page, |reader, start| {
+            reader.list_history(account, start, page.list.limit, page.has_returns)
+        })
     }
 
     fn read_trades(&self, item: ItemId, page: PageRequest) -> IndexResult<ListPage<TradeEntry>> {

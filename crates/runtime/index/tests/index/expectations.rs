@@ -75,7 +75,7 @@ pub fn scan_events(chain: &TestChain, height: Height) -> Vec<Event> {
 pub fn get_transaction(entry: &AccountHistoryEntry) -> Option<TransactionEntry> {
     match entry {
         AccountHistoryEntry::Transaction(transaction) => Some(transaction.clone()),
-        AccountHistoryEntry::Prize(_) | AccountHistoryEntry::Other(_) => None,
+        _ => None,
     }
 }
 

@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use dervanta_api::{AccountEventRequest, IndexBackend};
+use dervanta_api::{AccountEventRequest, IndexBackend, PageRequest};
 use dervanta_index::ChainSource;
 use dervanta_ledger_fixture::market::*;
 use dervanta_ledger_fixture::market_workload::MarketWorkload;
-use dervanta_types::marketplace::{AccountHistoryEntry, PrizeEntry, WinningPlay};
+use dervanta_types::marketplace::{AccountHistoryEntry, PrizeEntry, ReturnEntry, WinningPlay};
 use dervanta_types::*;
 use tempfile::TempDir;
 
 use crate::chain::TestChain;
 use crate::expectations::get_transaction;
-use crate::fixture::{CHAIN_ID, build_draw};
+use crate::fixture::{CHAIN_ID, build_draw, build_ticket_purchase};
 use crate::support::Node;
 
 /// In block 1, account 0 buys an item of account 1 for 0 units, and one of account 2 with a full commission.
@@ -119,21 +119,102 @@ fn histories_have_every_change_of_an_owner_and_every_prize_of_a_play() {
     assert!(change_count > 100 && prize_count > 20, "{change_count}, {prize_count}");
 }
 
-#[test]
-#[should_panic(expected = "known issue: the creator's history omits the returned item")]
-fn known_issue_history_omits_the_return_of_an_unsold_prize() {
-    const CLOSE_HEIGHT: u64 = 3;
-    let (chain, directory) = (TestChain::new(0), TempDir::new().unwrap());
-    let (node, creator, item) = (Node::start(&chain, directory.path()), AccountId(0), ItemId(0));
-    let get_owner = || chain.read_ledger().get_item(item).unwrap().owner.get_account();
-    let count_entries =
-        || node.read_list(Some(Height(1)), |index, page| index.read_history(creator, page)).len();
-    chain.execute_operations(&[(creator.0, build_draw(1, 5, CLOSE_HEIGHT, &[Prize::Item(item)]))]);
-    assert_eq!((get_owner(), count_entries()), (None, 1));
+/// Returns the history of `account` without its returned prizes, and those, both oldest first.
+fn read_returns(node: &Node, account: AccountId) -> (Vec<AccountHistoryEntry>, Vec<ReturnEntry>) {
+    let [mut plain_entries, entries] = [false, true].map(|has_returns| {
+        node.read_list(Some(Height(1)), |index, page| {
+            index.read_history(account, PageRequest { has_returns, ..page })
+        })
+    });
+    let (mut others, mut returns) = (Vec::new(), Vec::new());
+    for entry in entries.into_iter().rev() {
+        match entry {
+            AccountHistoryEntry::Return(entry) => returns.push(entry),
+            entry => others.push(entry),
+        }
+    }
+    plain_entries.reverse();
+    assert_eq!(others, plain_entries);
+    (others, returns)
+}
 
+#[test]
+fn history_has_the_return_of_each_unsold_prize() {
+    const CLOSE_HEIGHT: u64 = 3;
+    let chain = TestChain::from_fixture(0, MarketWorkload::create_fixture());
+    let (directory, creator) = (TempDir::new().unwrap(), AccountId(0));
+    let first_item = chain.read_ledger().get_summary().item_count;
+    let [won_item, unsold_item, table_item] = [0, 1, 2].map(|offset| ItemId(first_item + offset));
+    chain.execute_operations(&[(0, build_royalty_collection(3, 0)), (0, build_editions(0, 3, 0))]);
+    let prizes = [Prize::Item(won_item), Prize::Item(unsold_item), Prize::Coins(Amount(7))];
+    let outcomes = [(1, TablePrize::Item(table_item)), (2, build_amount_prize(0, 4))];
+    chain.execute_operations(&[
+        (0, build_draw(1, 5, CLOSE_HEIGHT, &prizes)),
+        (0, build_ticket_purchase(0, 1)),
+        (0, build_table(TableKind::Series, (0, 1), &outcomes)),
+        (0, build_table_closure(0)),
+    ]);
     (0..=CLOSE_HEIGHT).for_each(|_| chain.execute_block(Vec::new()));
-    assert_eq!(get_owner(), Some(creator));
-    assert_eq!(count_entries(), 2, "known issue: the creator's history omits the returned item");
+
+    let (others, returns) = read_returns(&Node::start(&chain, directory.path()), creator);
+    assert!(
+        matches!(others.last(), Some(AccountHistoryEntry::Prize(entry)) if entry.prize == prizes[0])
+    );
+    let (draw, table) = (Some(DrawId(0)), Some(TableId(0)));
+    assert_eq!(
+        Vec::from_iter(returns.iter().map(|entry| (entry.draw, entry.table, entry.prize))),
+        [
+            (None, table, Prize::Item(table_item)),
+            (None, table, Prize::Coins(Amount(8))),
+            (draw, None, prizes[1]),
+            (draw, None, prizes[2]),
+        ]
+    );
+}
+
+#[test]
+fn history_explains_each_item_that_leaves_an_escrow_without_a_transaction() {
+    let mut return_count = 0;
+    for seed in 0..3 {
+        let (chain, directory) = (create_chain(seed), TempDir::new().unwrap());
+        let node = Node::start(&chain, directory.path());
+        let mut explained = BTreeSet::new();
+        for account in (0..chain.read_ledger().get_summary().account_count).map(AccountId) {
+            let (others, returns) = read_returns(&node, account);
+            return_count += returns.len();
+            let wins = others.iter().filter_map(|entry| match entry {
+                AccountHistoryEntry::Prize(entry) => Some((entry.height, entry.prize)),
+                _ => None,
+            });
+            for (height, prize) in
+                wins.chain(returns.iter().map(|entry| (entry.height, entry.prize)))
+            {
+                let Prize::Item(item) = prize else { continue };
+                assert!(explained.insert((height, item)), "item {item} has two entries");
+            }
+        }
+        for states in chain.states.read().windows(2) {
+            let (before, after) = (&states[0].ledger, &states[1].ledger);
+            for item in (0..before.get_summary().item_count).map(ItemId) {
+                let [old, new] = [before, after].map(|ledger| ledger.get_item(item).unwrap().owner);
+                let is_released = match old {
+                    Owner::Table(_) => new != old,
+                    Owner::Draw(id) => {
+                        new != old
+                            && after
+                                .get_draw(id)
+                                .is_some_and(|draw| draw.status != DrawStatus::Cancelled)
+                    }
+                    _ => false,
+                };
+                assert!(
+                    !is_released || explained.contains(&(after.get_height(), item)),
+                    "item {item}"
+                );
+            }
+        }
+    }
+    assert!(return_count > 10, "{return_count}");
 }
 
 /// Removes the keys that the first release of protocol version 4 did not write, and returns their number.

@@ -77,7 +77,7 @@ impl Node {
     /// Requests a page at the chain's height.
     pub fn create_request(&self, cursor: Option<Cursor>) -> PageRequest {
         let list = ListOptions { cursor, limit: PAGE_LIMIT };
-        PageRequest { list, range: HistoryRange::default(), min_height: self.chain.get_height() }
+        PageRequest { list, min_height: self.chain.get_height(), ..PageRequest::default() }
     }
 
     /// Returns the first height of the history, as a request for all of it reveals that.

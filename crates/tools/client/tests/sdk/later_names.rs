@@ -23,12 +23,19 @@ pub fn create_entry(operation_name: &str) -> Value {
 
 /// Returns a client of a node that answers every request with `body`.
 pub async fn connect_constant_node(body: String) -> Client {
+    connect_scripted_node(move |_| (200, body.clone())).await
+}
+
+/// Returns a client of a node that answers each request line with the status and body of `respond`.
+async fn connect_scripted_node(respond: impl Fn(&str) -> (u16, String) + Send + 'static) -> Client {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
-            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-            _ = write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+            let mut lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let (status, body) = respond(&lines.next().unwrap_or_default());
+            lines.find(String::is_empty);
+            _ = write!(stream, "HTTP/1.1 {status} OK\r\nconnection: close\r\n\r\n{body}");
         }
     });
     let client = connect_client(&create_chain(5000), &[Fault::Honest]).await;
@@ -48,6 +55,27 @@ async fn history_continues_after_a_later_operation() {
     assert_eq!(entries[0], AccountHistoryEntry::Other(OTHER_ENTRY));
     assert_eq!(json!(entries[0])["kind"], "other");
     assert!(matches!(entries[1], AccountHistoryEntry::Transaction(_)));
+}
+
+#[tokio::test]
+async fn history_has_returns_unless_the_node_refuses_their_parameter() {
+    let entry =
+        json!({ "kind": "return", "height": 1, "draw": 2, "table": null, "prize": { "item": 3 } });
+    for knows_returns in [true, false] {
+        let page = json!({ "height": 1, "entries": [entry] });
+        let client = connect_scripted_node(move |line| match line.contains("returns=true") {
+            true if knows_returns => (200, page.to_string()),
+            true => {
+                (400, json!({ "code": "invalid_request", "message": "", "height": 1 }).to_string())
+            }
+            false => (200, json!({ "height": 1, "entries": [] }).to_string()),
+        })
+        .await;
+        let list = List::for_history(AccountId(1));
+        let entries =
+            client.get_unverified_list(&list, ListOptions::default()).await.unwrap().entries;
+        assert_eq!(json!(entries), json!(Vec::from_iter(knows_returns.then_some(&entry))));
+    }
 }
 
 #[tokio::test]
