@@ -134,6 +134,12 @@ pub(super) fn hash_level(
 /// fewer than [`GROUP_LENGTH`] hashes.
 fn combine_groups<'a>(groups: impl ExactSizeIterator<Item = &'a [Hash]>) -> Vec<Hash> {
     let mut hashes = Vec::with_capacity(groups.len() * GROUP_LENGTH);
-    groups.for_each(|group| hashes.extend_from_slice(group));
+    for group in groups {
+        // A copy of a constant length needs no call.
+        match <&[Hash; GROUP_LENGTH]>::try_from(group) {
+            Ok(full_group) => hashes.extend_from_slice(full_group),
+            Err(_) => hashes.extend_from_slice(group),
+        }
+    }
     hash_parents(&hash_parents(&hashes))
 }

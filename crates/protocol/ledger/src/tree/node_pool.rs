@@ -12,6 +12,9 @@ use crate::prefetch::prefetch_shared_value;
 /// Number of candidates from which an update infers that a state holds all of them.
 const SAMPLE_LENGTH: usize = 4;
 
+/// Maximum number of nodes of level 1 that stay in a pool although an update has not needed them.
+const MAX_SPARE_COUNT: usize = 1024;
+
 /// Nodes with the index of their first leaf, ascending.
 type Positions<T> = VecDeque<(u64, Arc<T>)>;
 
@@ -78,9 +81,14 @@ impl<T: Clone> NodePool<T> {
         self.candidates.iter().nth_back(distance)
     }
 
-    /// Releases the unused candidates, and makes the replaced nodes those of the next update.
+    /// Makes the replaced nodes the candidates of the next update. Some unused ones stay too, since
+    /// the next block may be larger.
     pub fn finish_update(&mut self) {
-        self.candidates = std::mem::take(&mut self.replaced_nodes);
+        self.candidates.truncate(MAX_SPARE_COUNT.min(self.replaced_nodes.len() / 2));
+        self.candidates.append(&mut self.replaced_nodes);
+        // The lists of one large block must not stay.
+        self.replaced_nodes.shrink_to(self.candidates.len());
+        self.candidates.shrink_to(2 * self.candidates.len());
     }
 }
 
@@ -117,7 +125,7 @@ impl<T: Clone> PositionPool<T> {
         Arc::make_mut(node)
     }
 
-    /// Performs [`NodePool::finish_update`].
+    /// Releases the unused candidates, and makes the replaced nodes those of the next update.
     pub fn finish_update(&mut self) {
         self.unmatched_candidates.clear();
         self.candidates = std::mem::take(&mut self.replaced_nodes);

@@ -8,7 +8,7 @@ use super::hashes::{ChildHashes, hash_level};
 use super::leaf_array::LeafArray;
 use super::node::{Children, Node, Subtrees};
 use super::node_pool::{NodePool, PositionPool, TreePool};
-use super::span::{Changes, split_changes};
+use super::span::{Changes, FANOUT, split_changes};
 use crate::prefetch::prefetch_shared_value;
 
 /// Number of leaves that are hashed together. Their nodes stay in the processor's cache meanwhile.
@@ -109,8 +109,14 @@ impl<A: LeafArray> Node<A> {
     ) -> Vec<SharedNode<'a, A>> {
         let (mut nodes, mut leaf_nodes) = (vec![(self, changes)], Vec::new());
         loop {
-            let mut level = Vec::new();
             let mut parents = std::mem::take(&mut nodes).into_iter();
+            let mut level = Vec::new();
+            if levels.len() + 1 == changes.0.level {
+                leaf_nodes.reserve_exact(parents.len());
+            } else {
+                level.reserve_exact(parents.len());
+                nodes.reserve_exact(changes.1.len().min(parents.len() * FANOUT));
+            }
             while let Some((node, changes @ (span, _))) = parents.next() {
                 if let Some((Self::Branches(later_node), _)) =
                     parents.as_slice().get(PREFETCH_DISTANCE)
