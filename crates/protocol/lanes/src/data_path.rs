@@ -129,8 +129,10 @@ impl DataPath {
             };
             env.actions.push(Action::Notify(event));
         }
-        let is_blocking =
-            dissemination.poll_verification(env, |env, batch| mempool.awaits_batch(env, batch));
+        let awaits_every_batch = mempool.awaits_every_batch(env);
+        let is_awaited =
+            |env: &_, batch: &_| awaits_every_batch || mempool.has_waiting_entry(env, batch);
+        let is_blocking = dissemination.poll_verification(env, is_awaited, awaits_every_batch);
         if !is_mempool_idle {
             self.poll_mempool(!is_blocking);
         }

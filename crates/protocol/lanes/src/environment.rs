@@ -53,6 +53,9 @@ pub(crate) struct Environment {
     pub is_verification_late: bool,
     /// Until when the lanes count as carrying more than the node can verify.
     pub verification_overload_end: Duration,
+    /// The start of the newest verification, if the node defers the batches with its own entries.
+    /// Otherwise it is zero.
+    pub deferral_end: Duration,
     /// The host's estimate.
     pub uplink_bytes_per_second: u64,
     /// When the host reported `tip`.
@@ -89,6 +92,7 @@ impl Environment {
             capacity: Capacity::new(),
             is_verification_late: false,
             verification_overload_end: Duration::ZERO,
+            deferral_end: Duration::ZERO,
             uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
             tip_time: Duration::ZERO,
             parent_duration: Duration::ZERO,
@@ -126,6 +130,12 @@ impl Environment {
     /// Returns whether the validator set has over [`MAX_SMALL_SET_COUNT`] members.
     pub fn is_large_set(&self) -> bool {
         self.tip.topology.get_members().len() > MAX_SMALL_SET_COUNT
+    }
+
+    /// Returns how long a batch with an entry of the node may await its verification. An invalid one
+    /// then still shows before the entry's timeout.
+    pub fn get_max_entry_deferral(&self) -> Duration {
+        self.limits.delay * 3 / 4
     }
 
     fn get_block_interval(&self) -> Duration {

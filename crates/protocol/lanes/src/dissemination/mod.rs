@@ -156,8 +156,9 @@ impl Dissemination {
         &mut self,
         env: &mut Environment,
         is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
+        awaits_every_batch: bool,
     ) -> bool {
-        self.verifier.start_verification(env, &mut self.logs, is_awaited);
+        self.verifier.start_verification(env, &mut self.logs, is_awaited, awaits_every_batch);
         self.verifier.is_blocking(env)
     }
 

@@ -63,6 +63,7 @@ impl Link {
 pub(super) struct DueSummary {
     pub batch_count: usize,
     pub entry_count: usize,
+    pub min_sequence: Option<u32>,
     /// Whether the mempool awaits one of them.
     pub is_awaited: bool,
 }

@@ -54,12 +54,14 @@ pub(crate) struct Verifier {
 
 impl Verifier {
     /// Starts a verification if one is due. `is_awaited` returns whether a batch may hold an entry
-    /// that the node would otherwise send or publish.
+    /// that the node would otherwise send or publish, and `awaits_every_batch` is whether it does so
+    /// for any batch.
     pub(super) fn start_verification(
         &mut self,
         env: &mut Environment,
         logs: &mut BTreeMap<TermId, TermLog>,
         is_awaited: impl Fn(&Environment, &LaneBatch) -> bool,
+        awaits_every_batch: bool,
     ) {
         env.is_verification_late =
             self.busy_time.is_some_and(|time| env.get_time() > time + env.limits.delay);
@@ -77,34 +79,43 @@ impl Verifier {
         }
         let (now, short_delay) = (env.get_time(), env.limits.delay / 5);
         let due_time = *self.due_time.get_or_insert(now);
-        let awaits_entries = summary.is_awaited;
-        let delay = if awaits_entries { short_delay } else { 2 * env.limits.delay };
-        let deadline = match self.phase {
-            RoundPhase::Waiting => {
-                let deadline = compute_deadline(env, due_time).min(due_time + delay);
-                // Late in a round, an unranked node needs a batch only when a proposal names it.
-                let may_wait = self.is_unranked && !self.has_height_started && !awaits_entries;
-                if may_wait { deadline.max(due_time + delay / 4) } else { deadline }
-            }
-            RoundPhase::Assembling => now,
-            RoundPhase::Voting => due_time + delay / if awaits_entries { 4 } else { 2 },
-        };
-        if summary.entry_count < TARGET_ENTRY_COUNT && !env.clock.has_reached(deadline) {
+        // Every entry node would otherwise verify a few batches for each of its entries.
+        let defers_own_entries = env.is_large_set() && !awaits_every_batch;
+        let mut deadline =
+            self.compute_phase_deadline(env, due_time, summary.is_awaited && !defers_own_entries);
+        if summary.is_awaited {
+            deadline = deadline.min(due_time + env.get_max_entry_deferral());
+        }
+        let is_all_due =
+            summary.entry_count >= TARGET_ENTRY_COUNT || env.clock.has_reached(deadline);
+        let is_vote_waiting = self.phase == RoundPhase::Assembling
+            && logs.iter().any(|(term, log)| {
+                let first_sequence = log.due_summary.and_then(|summary| summary.min_sequence);
+                first_sequence.is_some_and(|sequence| self.is_named(term, sequence))
+            });
+        if !is_all_due && !is_vote_waiting {
             self.has_height_started = false;
+            if env.is_large_set() {
+                self.busy_time = None;
+            }
             return self.report_deferral(env, true);
         }
+        env.deferral_end = if defers_own_entries { now } else { Duration::ZERO };
         self.has_height_started = false;
         self.awaited_batches.clear();
         logs.values_mut().for_each(|log| log.due_summary = None);
         let lists = logs.values().map(|log| log.list_due_batches(env));
         let mut due_batches = Vec::from_iter(lists.flat_map(|list| list.into_iter().enumerate()));
         // Terms take turns, so that one term's backlog delays no other.
-        due_batches.sort_by_key(|(index, (_, batch))| (!self.is_named(batch), *index));
+        let is_named = |batch: &LaneBatch| self.is_named(&batch.header.term, batch.header.sequence);
+        due_batches.sort_by_key(|(index, (_, batch))| (!is_named(batch), *index));
         let (mut batches, mut entry_count, due_count) = (Vec::new(), 0, due_batches.len());
-        // A vote waits for the named batches, and at a node that is behind not for the later ones too.
-        let skips_unnamed = env.is_verification_late && self.is_named(&due_batches[0].1.1);
+        // A vote waits for the named batches, and not for later ones that are deferred or a backlog.
+        if (env.is_verification_late || !is_all_due) && is_named(&due_batches[0].1.1) {
+            due_batches.retain(|(_, (_, batch))| is_named(batch));
+        }
         for (_, (id, batch)) in due_batches {
-            if entry_count < 2 * TARGET_ENTRY_COUNT && (!skips_unnamed || self.is_named(&batch)) {
+            if entry_count < 2 * TARGET_ENTRY_COUNT {
                 entry_count += batch.payload.count_entries();
                 self.active_ids.push((batch.header.term, id));
                 batches.push(batch);
@@ -117,6 +128,27 @@ impl Verifier {
         }
         self.has_tip_advanced = false;
         env.actions.push(Action::VerifyBatches(batches));
+    }
+
+    /// Returns until when the batches that are due from `due_time` may wait, unless a proposal names
+    /// one. `is_awaited` is whether the mempool needs one of them soon.
+    fn compute_phase_deadline(
+        &self,
+        env: &Environment,
+        due_time: Duration,
+        is_awaited: bool,
+    ) -> Duration {
+        let delay = if is_awaited { env.limits.delay / 5 } else { 2 * env.limits.delay };
+        match self.phase {
+            RoundPhase::Assembling if !env.is_large_set() => env.get_time(),
+            RoundPhase::Waiting | RoundPhase::Assembling => {
+                let deadline = compute_deadline(env, due_time).min(due_time + delay);
+                // Late in a round, an unranked node needs a batch only when a proposal names it.
+                let may_wait = self.is_unranked && !self.has_height_started && !is_awaited;
+                if may_wait { deadline.max(due_time + delay / 4) } else { deadline }
+            }
+            RoundPhase::Voting => due_time + delay / if is_awaited { 4 } else { 2 },
+        }
     }
 
     /// Visits the batches of only those terms that have changed since the last call.
@@ -132,6 +164,7 @@ impl Verifier {
                 let batches = log.list_due_batches(env);
                 DueSummary {
                     batch_count: batches.len(),
+                    min_sequence: batches.iter().map(|(_, batch)| batch.header.sequence).min(),
                     entry_count: batches
                         .iter()
                         .map(|(_, batch)| batch.payload.count_entries())
@@ -164,8 +197,8 @@ impl Verifier {
         *end_sequence = segment.get_end_sequence().max(*end_sequence);
     }
 
-    fn is_named(&self, LaneBatch { header, .. }: &LaneBatch) -> bool {
-        self.named_end_sequences.get(&header.term).is_some_and(|&end| header.sequence < end)
+    fn is_named(&self, term: &TermId, sequence: u32) -> bool {
+        self.named_end_sequences.get(term).is_some_and(|&end| sequence < end)
     }
 
     /// Returns whether a verification is in progress.

@@ -90,10 +90,14 @@ pub(super) struct Backlog {
 
 impl Backlog {
     /// A limited backlog awaits every batch, because its limit follows the use of all lanes.
-    pub fn awaits_batch(&self, env: &Environment, batch: &Batch) -> bool {
+    pub fn awaits_every_batch(&self) -> bool {
+        self.is_limited() && !self.waiting_entries.is_empty()
+    }
+
+    pub fn has_waiting_entry(&self, env: &Environment, batch: &Batch) -> bool {
         let is_waiting = |id| self.waiting_entries.contains_key(id);
         !self.waiting_entries.is_empty()
-            && (self.is_limited() || batch.get_entry_ids(&env.chain_id).iter().any(is_waiting))
+            && batch.get_entry_ids(&env.chain_id).iter().any(is_waiting)
     }
 
     /// Prolongs the limit, since without it all the retries that wait at clients would enter at once.

@@ -115,18 +115,25 @@ impl Coverage {
         self.add_batch(env, batch);
     }
 
-    /// Records that `batch` is valid, and returns the IDs of its entries that can execute.
+    /// Records that `batch` is valid, and returns the IDs of its entries that can execute, and the
+    /// time for which the node has deferred its verification.
     pub fn record_verification<'a>(
         &mut self,
         env: &Environment,
         batch: &'a LaneBatch,
-    ) -> Cow<'a, [TransactionId]> {
+    ) -> (Cow<'a, [TransactionId]>, Duration) {
         let ids = list_current_ids(env, batch);
-        let Some(key) = self.add_batch(env, batch) else { return ids };
+        let Some(key) = self.add_batch(env, batch) else { return (ids, Duration::ZERO) };
         let progress = self.terms.entry(batch.header.term).or_default();
         progress.invalid_sequence.take_if(|sequence| *sequence <= batch.header.sequence);
         let location = self.locations.get_mut(&key).expect("each key has a location");
-        location.height = env.tip.height;
+        let deferral = env.deferral_end.saturating_sub(location.arrival_time);
+        let deferral = deferral.min(env.get_max_entry_deferral());
+        // A deferral past a block must not extend the coverage.
+        let precedes_tip = env.get_time() < env.tip_time + deferral;
+        let height = Height(env.tip.height.0.saturating_sub(precedes_tip.into()));
+        location.height =
+            height.max(location.height).max(batch.header.check_height.min(env.tip.height));
         let covered_count = location.unverified.take().map(|unverified| unverified.covered_count);
         let all_ids = batch.payload.get_entry_ids(&env.chain_id);
         if covered_count != Some(all_ids.len()) || ids.len() != all_ids.len() {
@@ -142,7 +149,7 @@ impl Coverage {
             }
             ids.iter().for_each(|id| _ = self.batch_keys.entry(get_prefix(id)).or_insert(key));
         }
-        ids
+        (ids, deferral)
     }
 
     /// Ends the coverage by a batch that has failed its verification, and by its successors.

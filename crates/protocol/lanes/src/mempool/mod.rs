@@ -146,8 +146,8 @@ impl Mempool {
 
     /// Records a verified `batch`.
     pub fn record_batch(&mut self, env: &mut Environment, batch: &LaneBatch) {
-        let ids = self.coverage.record_verification(env, batch);
-        self.router.record_batch(env, &self.coverage, batch.header.term, &ids);
+        let (ids, deferral) = self.coverage.record_verification(env, batch);
+        self.router.record_batch(env, &self.coverage, batch.header.term, &ids, deferral);
         self.router.backlog.record_batch(env, &batch.payload);
     }
 
@@ -244,9 +244,14 @@ impl Mempool {
             || env.tip.schedule.get_terms().iter().any(|term| term.producer == env.tip.local_id)
     }
 
-    /// Returns whether `batch` may hold an entry that the node would otherwise send or publish.
-    pub fn awaits_batch(&self, env: &Environment, batch: &LaneBatch) -> bool {
-        self.producer.is_producing(env) || self.router.backlog.awaits_batch(env, &batch.payload)
+    /// Returns whether any batch can change what the node publishes or admits.
+    pub fn awaits_every_batch(&self, env: &Environment) -> bool {
+        self.producer.is_producing(env) || self.router.backlog.awaits_every_batch()
+    }
+
+    /// Returns whether `batch` holds an entry of the node's backlog.
+    pub fn has_waiting_entry(&self, env: &Environment, batch: &LaneBatch) -> bool {
+        self.router.backlog.has_waiting_entry(env, &batch.payload)
     }
 
     /// Moves every entry that is due one step toward a batch. The node's own wait unless `may_route`.

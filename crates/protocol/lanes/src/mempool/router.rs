@@ -142,13 +142,15 @@ impl Router {
         self.channel_tails.retain(|_, id| self.entries.contains_key(id));
     }
 
-    /// Credits the successes in a verified batch, and measures their latency.
+    /// Credits the successes in a verified batch, and measures their latency without the `deferral`
+    /// of its verification.
     pub fn record_batch(
         &mut self,
         env: &mut Environment,
         coverage: &Coverage,
         term: TermId,
         ids: &[TransactionId],
+        deferral: Duration,
     ) {
         let (mut latency, mut batch_delays) = (None, Vec::new());
         for id in ids {
@@ -170,7 +172,7 @@ impl Router {
                 self.backlog.remove_entry(env.get_time(), id);
             }
             if !std::mem::replace(&mut held.is_seen, true) {
-                batch_delays.push(env.get_time() - held.arrival_time);
+                batch_delays.push((env.get_time() - held.arrival_time).saturating_sub(deferral));
                 self.budget.credit_success(env, held.entry.get_weight());
             }
             latency = latency.into_iter().chain(held.attempts.measure_latency(env, term)).min();
@@ -180,7 +182,7 @@ impl Router {
         }
         if let Some(latency) = latency {
             // The limit on one sample keeps a few slow producers from stretching every timeout.
-            let sample = latency.min(2 * self.get_latency(env));
+            let sample = latency.saturating_sub(deferral).min(2 * self.get_latency(env));
             self.latency = (7 * self.get_latency(env) + sample) / 8;
         }
     }
