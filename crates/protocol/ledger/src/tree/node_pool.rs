@@ -25,8 +25,10 @@ pub(crate) struct TreePool<A> {
     pub(super) leaves: NodePool<Children<A>>,
     /// Nodes of level 2.
     pub(super) branches: PositionPool<Children<Subtrees<A>>>,
-    /// The candidates of both levels that a state still held at the start of the last update.
-    postponed_candidates: (Vec<Arc<Children<A>>>, Positions<Children<Subtrees<A>>>),
+    /// The candidates of level 1 that a state still held at the start of the last update.
+    postponed_leaves: Vec<Arc<Children<A>>>,
+    /// Those of level 2.
+    postponed_branches: Positions<Children<Subtrees<A>>>,
 }
 
 impl<A> TreePool<A> {
@@ -36,11 +38,10 @@ impl<A> TreePool<A> {
         let is_held = |(_, node): &(u64, Arc<_>)| Arc::strong_count(node) > 1;
         let mut sample = self.branches.candidates.iter().take(SAMPLE_LENGTH).peekable();
         if sample.peek().is_some() && sample.all(is_held) {
-            let (leaves, branches) = &mut self.postponed_candidates;
-            std::mem::swap(leaves, &mut self.leaves.candidates);
-            std::mem::swap(branches, &mut self.branches.candidates);
+            std::mem::swap(&mut self.postponed_leaves, &mut self.leaves.candidates);
+            std::mem::swap(&mut self.postponed_branches, &mut self.branches.candidates);
         } else {
-            self.postponed_candidates = Default::default();
+            (self.postponed_branches, self.postponed_leaves) = Default::default();
         }
     }
 }
