@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::{ThreadPool, ThreadPoolBuilder, Yield};
 
 use crate::priority::{build_pool, lower_thread_priority};
 
@@ -50,7 +50,7 @@ impl TaskThread for SequentialThread {
         // Only a scope of the pool can lend `task` to the thread, which then takes it from there.
         self.pool.in_place_scope(|scope| {
             scope.spawn(|_| task());
-            self.queue_task(Box::new(|| _ = rayon::yield_now()));
+            self.queue_task(Box::new(|| while rayon::yield_now() == Some(Yield::Executed) {}));
         });
     }
 }
