@@ -84,8 +84,6 @@ pub(crate) struct Dissemination {
     pub verifier: Verifier,
     /// When the next periodic status is due.
     status_time: Duration,
-    /// When a batch last extended the main branch of a term.
-    announcement_time: Duration,
     /// Number of neighbours that get a status at the next poll.
     due_status_count: usize,
     reports: Vec<Report>,
@@ -107,7 +105,6 @@ impl Dissemination {
             deferred_responses: DeferredResponses::default(),
             verifier: Verifier::default(),
             status_time: Duration::ZERO,
-            announcement_time: Duration::ZERO,
             due_status_count: 0,
             reports: Vec::new(),
         }
@@ -375,7 +372,6 @@ impl Dissemination {
         let producer = self.logs[&term].term.producer;
         while let Some(batch) = self.logs.get_mut(&term).and_then(|log| log.announce_batch(env)) {
             self.reports.push(Report::Announced(batch.clone()));
-            self.announcement_time = env.get_time();
             let mut subscribers = self.subscribers.route_batch(env, &batch.header);
             if producer == env.tip.local_id {
                 self.send_to_regions(env, &batch, subscribers);
@@ -422,19 +418,12 @@ impl Dissemination {
     fn send_statuses(&mut self, env: &mut Environment) {
         // Early in a long round, a slower repair delays no block.
         let is_early = env.get_time_to_round_end() > (INCLUSION_DELAY_COUNT + 1) * env.limits.delay;
-        // Each push also carries tips, and a silent lane needs frequent polls for its defences.
-        let has_recent_batch = env.get_time() < self.announcement_time + env.limits.idle_interval;
-        let interval = match (is_early, env.is_large_set() && has_recent_batch) {
-            (true, _) => env.limits.delay,
-            (false, true) => env.limits.delay / 2,
-            (false, false) => STATUS_INTERVAL,
-        };
+        let interval = if is_early { env.limits.delay } else { STATUS_INTERVAL };
         let is_due = self.status_time <= env.get_time();
         if is_due {
             self.status_time = (self.status_time + interval).max(env.get_time() + interval / 2);
         }
-        let slack = if env.is_large_set() { interval * 2 / 5 } else { STATUS_TIMER_SLACK };
-        env.clock.has_reached(self.status_time + slack);
+        env.clock.has_reached(self.status_time + STATUS_TIMER_SLACK);
         let count = std::mem::take(&mut self.due_status_count).max(usize::from(is_due));
         if count > 0 {
             let recipients = env.sample_peers(&env.list_neighbours(), count);

@@ -1,4 +1,4 @@
-//! A set of over 100 validators sends fewer batches and statuses, with the same latency and defences.
+//! A set of over 100 validators sends fewer batches, with the same latency and defences.
 
 use std::time::Duration;
 
