@@ -50,11 +50,23 @@ impl Slot {
     }
 }
 
+/// A signed proposal whose ticket and header are not verified yet.
+pub(crate) struct PostponedProposal {
+    /// The peer that delivered it.
+    pub sender: ValidatorId,
+    /// The rank that it claims.
+    pub rank: Rank,
+    pub block_id: BlockId,
+    pub proposal: Proposal,
+}
+
 pub(crate) struct Slots {
     pub view: View,
     pub schedule: ViewSchedule,
     /// The public ranks, and the private ones that have proposed.
     pub ranks: BTreeMap<Rank, Slot>,
+    /// At most one of each signer, which has none in `ranks`.
+    pub postponed_proposals: Vec<PostponedProposal>,
     /// The local validator's ticket, once a private rank may be needed.
     pub own_ticket: Option<Ticket>,
     /// In order of arrival.
@@ -81,6 +93,7 @@ impl Slots {
             view,
             schedule,
             ranks,
+            postponed_proposals: Vec::new(),
             own_ticket: None,
             notarizations: Vec::new(),
             postponed_relay: None,
@@ -93,6 +106,13 @@ impl Slots {
     /// Returns the rank of `validator`, if it is public or a proposal has proven it.
     pub fn find_rank(&self, validator: ValidatorId) -> Option<Rank> {
         self.ranks.keys().copied().find(|rank| rank.proposer == validator)
+    }
+
+    /// Returns whether exactly `proposal` is stored or postponed.
+    pub fn has_proposal(&self, proposal: &Proposal) -> bool {
+        let stored = self.ranks.values().flat_map(|slot| &slot.proposals).map(|(_, held)| held);
+        let mut held = stored.chain(self.postponed_proposals.iter().map(|held| &held.proposal));
+        held.any(|held| held == proposal)
     }
 
     /// Stores a verified proposal of `rank`, and returns its slot.
@@ -151,6 +171,16 @@ impl Slots {
             .filter(|_| is_recent && finality.get_view() == View(1))
     }
 
+    /// Returns the number of proposals of each rank that the node needs no copy of.
+    pub fn count_held_proposals(&self) -> [u8; RANK_COUNT] {
+        let mut counts = self.count_proposals();
+        for PostponedProposal { rank, .. } in &self.postponed_proposals {
+            counts[rank.index] = counts[rank.index].saturating_add(1);
+        }
+        counts
+    }
+
+    /// Returns the number of verified proposals of each rank.
     pub fn count_proposals(&self) -> [u8; RANK_COUNT] {
         let mut counts = [0u8; RANK_COUNT];
         for (rank, slot) in &self.ranks {

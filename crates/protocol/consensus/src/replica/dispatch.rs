@@ -13,7 +13,7 @@ use crate::{Action, Artifact, Message, Route, Subject};
 pub(super) enum Verdict {
     /// Valid and new: stored, and due to be relayed.
     Accepted,
-    /// Already known or of no use.
+    /// Already known, of no use, or postponed.
     Ignored,
     /// No correct node sends this.
     Invalid(BanCause),
@@ -193,7 +193,6 @@ impl Replica {
     fn is_superseded(&mut self, artifact: &Artifact) -> bool {
         let Artifact::Proposal(proposal) = artifact else { return false };
         let rank = self.round.get_slots().and_then(|slots| slots.find_rank(proposal.signer));
-        let ranking = self.rank_proposals();
-        rank.is_some_and(|rank| self.is_rank_superseded(&ranking, rank))
+        rank.is_some_and(|rank| self.is_superseded_now(rank))
     }
 }

@@ -11,6 +11,7 @@ mod height_proofs;
 mod links;
 mod observing;
 mod participation;
+mod postponing;
 mod proposing;
 mod public_roles;
 mod ranking;
@@ -214,6 +215,7 @@ impl Replica {
         self.search_aggregates();
         self.send_postponed_relay();
         self.apply_fetched_block();
+        self.verify_due_proposals();
         let may_sign = self.poll_signing_permission();
         if may_sign {
             self.propose_block();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, compute_proposal_payload,
+    BlockId, Header, Height, PROPOSAL_NAMESPACE, ValidatorId, View, compute_proposal_payload,
 };
 
 use super::Replica;
@@ -77,8 +77,7 @@ impl Replica {
         }
         let is_fresh = safety.finality.get_skip_floor() == View(0);
         let repeated_id = safety.finality.get_block_to_repeat();
-        let ranking = self.rank_proposals();
-        if self.is_rank_superseded(&ranking, rank) {
+        if self.is_superseded_now(rank) {
             return;
         }
         let header = if is_fresh {
@@ -139,28 +138,51 @@ impl Replica {
     }
 
     pub(super) fn handle_proposal(&mut self, peer: ValidatorId, proposal: &Proposal) -> Verdict {
-        let Proposal { view, signer, header, signature, .. } = proposal;
-        let Some(slots) = self.round.get_slots().filter(|slots| slots.view == *view) else {
+        let Some(slots) = self.round.get_slots().filter(|slots| slots.view == proposal.view) else {
             return Verdict::Ignored;
         };
-        let (height, block_id) = (header.height, header.compute_id());
+        if slots.has_proposal(proposal) {
+            return Verdict::Ignored;
+        }
+        // A second proposal shows an equivocation, or that one of the two has a false ticket.
+        self.verify_postponed_proposals(|held| held.proposal.signer == proposal.signer);
+        let block_id = proposal.header.compute_id();
+        match self.find_postponable_rank(&block_id, proposal) {
+            Some(rank) if self.is_signed(&block_id, proposal) => {
+                self.postpone_proposal(peer, rank, block_id, proposal);
+                Verdict::Ignored
+            }
+            _ => self.verify_proposal(peer, block_id, proposal),
+        }
+    }
+
+    fn is_signed(&self, block_id: &BlockId, proposal: &Proposal) -> bool {
+        let Proposal { view, signer, header, signature, .. } = proposal;
+        let payload = compute_proposal_payload(&self.env.chain_id, header.height, *view, block_id);
+        let validators = &self.round.context.validators;
+        validators.get_position(*signer).is_some_and(|position| {
+            let keys = validators.get_keys();
+            keys.verify_identity(position, PROPOSAL_NAMESPACE, &payload.0, signature)
+        })
+    }
+
+    /// Stores `proposal` of the current view from `peer`, if it is valid and new.
+    pub(super) fn verify_proposal(
+        &mut self,
+        peer: ValidatorId,
+        block_id: BlockId,
+        proposal: &Proposal,
+    ) -> Verdict {
+        let Proposal { view, signer, header, .. } = proposal;
+        let Some(slots) = self.round.get_slots() else { return Verdict::Ignored };
+        let height = header.height;
         let Some(rank) = self.round.verify_rank(proposal) else {
             return Verdict::Invalid(BanCause::UnrankedProposer { height, view: *view, block_id });
         };
         if slots.ranks.get(&rank).is_some_and(|slot| !slot.accepts_proposal(&block_id)) {
             return Verdict::Ignored;
         }
-        let payload = compute_proposal_payload(&self.env.chain_id, header.height, *view, &block_id);
-        let validators = &self.round.context.validators;
-        let is_signed = validators.get_position(*signer).is_some_and(|position| {
-            validators.get_keys().verify_identity(
-                position,
-                PROPOSAL_NAMESPACE,
-                &payload.0,
-                signature,
-            )
-        });
-        if !is_signed || !self.accept_header(peer, block_id, header) {
+        if !self.is_signed(&block_id, proposal) || !self.accept_header(peer, block_id, header) {
             return Verdict::Invalid(BanCause::InvalidProposal { height, view: *view, block_id });
         }
         if *signer == self.env.local_id

@@ -54,6 +54,12 @@ impl Replica {
         })
     }
 
+    /// Performs [`Self::is_rank_superseded`] with the current ranking.
+    pub(super) fn is_superseded_now(&mut self, rank: Rank) -> bool {
+        let ranking = self.rank_proposals();
+        self.is_rank_superseded(&ranking, rank)
+    }
+
     /// Returns the justified proposals in ascending order.
     fn list_candidates(&self) -> Vec<Candidate> {
         let Some(slots) = self.round.get_slots() else { return Vec::new() };

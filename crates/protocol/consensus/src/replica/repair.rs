@@ -36,7 +36,7 @@ impl Replica {
             has_state_certificate: round.state_signature.is_some(),
             has_beacon: round.selection.is_some(),
             has_commit_certificate: self.is_decided(),
-            proposal_counts: slots.map(|slots| slots.count_proposals()).unwrap_or_default(),
+            proposal_counts: slots.map(|slots| slots.count_held_proposals()).unwrap_or_default(),
             notarization_count: slots.map_or(0, |slots| slots.notarizations.len() as u8),
         }
     }
@@ -166,6 +166,7 @@ impl Replica {
     }
 
     pub(super) fn handle_header_request(&mut self, peer: ValidatorId, block_id: &BlockId) {
+        self.verify_postponed_proposals(|held| held.block_id == *block_id);
         let is_parent = *block_id == self.round.context.get_parent_id();
         let parent_header = self.round.parent_header.as_ref().filter(|_| is_parent);
         if let Some(header) = self.round.get_header(block_id).or(parent_header)

@@ -296,6 +296,8 @@ impl Replica {
         }
         let old_view = self.get_view();
         self.append_record(SafetyRecord::from_certificate(certificate, notarization));
+        // The end of the view drops its proposals.
+        self.verify_chosen_proposals();
         let safety = self.safety.get_height(self.round.height);
         let round = &mut self.round;
         round.aggregator.retain_votes(|vote| is_vote_needed(safety, vote));

@@ -8,6 +8,7 @@ mod collector;
 mod early_prepare;
 mod notary;
 mod participation;
+mod postponing;
 mod proposer;
 mod relay;
 mod responses;
