@@ -1,8 +1,12 @@
 """A model of docs/spec/time.md."""
 
+import re
 from dataclasses import dataclass
 
 from audit.encoding import Json
+
+# A validator transaction: its sender, its signed height, and a heartbeat that attests a time.
+ATTESTATION_PATTERN = re.compile(rb"\x01(.)[\x80-\xff]*[\x00-\x7f]\x00min-time(.{8})", re.DOTALL)
 
 
 @dataclass(frozen=True)
@@ -25,24 +29,57 @@ class BlockTime:
         return terms["expiry_time_ms"] is not None and terms["expiry_time_ms"] <= time_ms
 
 
+def limit_jumps(jumps: list[tuple[int, int]], max_sum_ms: int) -> list[tuple[int, int]]:
+    """Returns the first `max_sum_ms` of `jumps`."""
+    held_jumps = []
+    for height, duration_ms in jumps:
+        if max_sum_ms > 0:
+            held_jumps.append((height, min(duration_ms, max_sum_ms)))
+        max_sum_ms -= duration_ms
+    return held_jumps
+
+
+class Attestations:
+    """Bounds the attested time. The audit has no model of the validator set, so it takes the size
+    of the set from a certificate's signers, and accepts any lower time."""
+
+    def __init__(self) -> None:
+        self.max_time_ms = 0
+        self._times_ms: dict[int, int] = {}
+
+    def record_block(self, entries: bytes, signer_count: int) -> None:
+        for match in ATTESTATION_PATTERN.finditer(entries):
+            sender, time_ms = match[1][0], int.from_bytes(match[2])
+            self._times_ms[sender] = max(time_ms, self._times_ms.get(sender, 0))
+        # The set of the block can have one validator fewer than that of its parent's certificate.
+        required_count = max(1, (signer_count + 1) // 3)
+        if len(self._times_ms) >= required_count:
+            self.max_time_ms = max(self.max_time_ms, sorted(self._times_ms.values())[-required_count])
+
+
 class TimeRules:
     def __init__(self, parameters: Json) -> None:
         delay_ms: int = parameters["network_delay_ms"]
         self.interval_ms: int = parameters["round_interval_ms"]
         self.close_tolerance_ms = min(6 * delay_ms, 30_000)
         self._threshold_ms = max(30_000, 60 * delay_ms, self.interval_ms + 30 * delay_ms)
+        self._short_fall_threshold_ms = self.interval_ms + 8 * delay_ms
         default_length = min(-(-3_600_000 // self.interval_ms), 1_000_000)
         self._hold_length = parameters.get("extension", {}).get("jump_hold_length", default_length)
         self._max_block_bytes: int = parameters["max_block_bytes"]
         period_ms = parameters["evidence_period"] * self.interval_ms
         self._max_key_age_ms = period_ms - period_ms // 32
 
-    def is_timestamp_valid(self, parent: BlockTime, timestamp_ms: int) -> bool:
+    def is_timestamp_valid(self, parent: BlockTime, time: BlockTime) -> bool:
+        timestamp_ms = time.timestamp_ms
+        threshold_ms = self._short_fall_threshold_ms if time.version >= 5 else self._threshold_ms
         shortfall_ms = parent.timestamp_ms + self.interval_ms - timestamp_ms
         is_above_minimum = timestamp_ms >= parent.confirmed_time_ms + self.interval_ms
-        return is_above_minimum and not 0 < shortfall_ms <= self._threshold_ms
+        return is_above_minimum and not 0 < shortfall_ms <= threshold_ms
 
-    def compute_block_time(self, parent: BlockTime, header: Json, has_backlog: bool) -> BlockTime:
+    def compute_block_time(
+        self, parent: BlockTime, header: Json, has_backlog: bool, attested_time_ms: int
+    ) -> BlockTime:
         height, timestamp_ms, version = header["height"], header["timestamp_ms"], header["version"]
         if version < 4:
             return BlockTime(timestamp_ms, timestamp_ms, version)
@@ -55,9 +92,13 @@ class TimeRules:
             shortfall_ms = max(0, shortfall_ms - duration_ms)
         if timestamp_ms > parent.confirmed_time_ms + self._max_key_age_ms:
             unconfirmed_ms = excess_ms + parent.timestamp_ms - parent.confirmed_time_ms
-            held_ms = min(unconfirmed_ms, self._max_key_age_ms // 2)
+            max_held_ms = self._max_key_age_ms // 2
+            if version >= 5 and timestamp_ms <= parent.timestamp_ms + self._max_key_age_ms:
+                max_held_ms = max(excess_ms, self._max_key_age_ms - self._max_key_age_ms // 8)
+            held_ms = min(unconfirmed_ms, max_held_ms)
             jumps = [(height, held_ms)] if height > 1 and held_ms > self._threshold_ms else []
-        is_gap = not -self._threshold_ms <= excess_ms <= self.close_tolerance_ms
+        jumps = limit_jumps(jumps, timestamp_ms - attested_time_ms)
+        is_gap = not 0 <= excess_ms <= self.close_tolerance_ms
         is_congested = has_backlog or any(
             segment["term"]["lane"] >= 8 or 32 * segment["size_bytes"] > 3 * self._max_block_bytes
             for segment in header["lanes"]

@@ -10,4 +10,6 @@ A model testing consensus stepped all clocks 32 s ahead between a block's prepar
 
 **Cost.** After a real pause within a proposal's latency of the threshold, a worse rank may win.
 
-**Open.** A proposer that has fetched the parent without seeing its header does not wait, but its proposal is then ordered last. A correction in a slow height can leave less than the threshold to fall, and the chain then waits for up to 30 s: `known_issue_late_correction_of_a_held_step_delays_the_next_block`. Permitting that fall changes which timestamps are valid.
+**Open.** A proposer that has fetched the parent without seeing its header does not wait, but its proposal is then ordered last.
+
+**A late correction.** A correction in a slow height could leave less than 30 s to fall, and the chain then waited that long. Protocol version 5 permits a fall of over a round and 8 network delays. Permitting every fall that only cancels held jumps would be unsafe: the rise after a backdated block is confirmed, so faulty proposers could release a wrong step in parts. A validator therefore signs a short fall only if its own clock is behind the parent's timestamp. `block_follows_the_late_correction_of_a_held_step_within_three_rounds` covers 24 corrections in the simulator, after which the next block took 0.7 to 10.3 s.

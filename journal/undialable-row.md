@@ -16,4 +16,4 @@ Options that were rejected without a trial:
 
 **Cost.** A healthy height has no further message or pairing. A height that needs direct votes waits for a retry of 1.5 s in each step, or for the stall timeout of 15 s behind a faulty neighbour. Collectors of the previous release still count one sum for each row.
 
-**Open.** If over a third of the set is undialable, some of those hold roles, because the state keeps a quorum capable: `known_issue_undialable_validators_above_a_third_get_roles`. With 11 of 16 undialable, samples then had as few as 12 signers while all ran.
+**Roles.** If over a third of the set was undialable, some of those held roles, because the state kept a quorum capable. With 11 of 16 undialable, samples then had as few as 12 signers while all ran. In a role, an undialable validator is as useless as a faulty one, so protocol version 5 keeps only as many as it takes for one capable validator to be correct: over a third of the set. The test is `undialable_validators_get_no_roles_while_over_a_third_is_dialable`.

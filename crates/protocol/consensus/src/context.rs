@@ -205,6 +205,12 @@ impl ParentBlock {
             receipt_root: MerkleTree::default().get_root(),
         }
     }
+
+    /// Returns the time from which the bonds of the next height's validators are locked for an
+    /// evidence period.
+    pub fn get_lock_time_ms(&self) -> u64 {
+        self.time.get_lock_time_ms(ProtocolVersion::from_number(self.version))
+    }
 }
 
 /// Everything that the chain's state determines about the height after `parent`.

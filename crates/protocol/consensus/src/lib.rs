@@ -37,6 +37,7 @@ mod sources;
 mod subscribers;
 mod suspicion;
 mod ticket;
+mod time_witness;
 mod timing;
 mod volunteers;
 

@@ -13,6 +13,8 @@ impl State {
     /// Returns the head of the exit queue, which new groups omit, ascending by ID.
     ///
     /// Validators whose exit or ejection is fixed are omitted too, so they count toward the limit.
+    /// From protocol version 5 the first queued exit is omitted even beyond it, as it would be once
+    /// those have left the set.
     pub(crate) fn list_omitted_exits(&self) -> Vec<ValidatorId> {
         // The members of a steered group can compute the next beacon before exits are final.
         if self.count_version_1_groups() > 0 {
@@ -25,7 +27,8 @@ impl State {
             .count();
         let max_omitted_count = (current_set.len() * MAX_OMITTED_PERCENT / 100).max(1);
         let mut ids = self.list_exiting_validators();
-        ids.truncate(max_omitted_count.saturating_sub(fixed_exit_count));
+        let min_count = usize::from(self.get_version().prepares_groups_for_exits());
+        ids.truncate(max_omitted_count.saturating_sub(fixed_exit_count).max(min_count));
         ids.sort_unstable();
         ids
     }

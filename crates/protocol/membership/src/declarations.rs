@@ -1,6 +1,6 @@
 //! What validators declare about their locations and machines.
 
-use dervanta_types::{Capacity, Height, Region, ValidatorId, compute_quorum};
+use dervanta_types::{Capacity, Height, ProtocolVersion, Region, ValidatorId, compute_quorum};
 use serde::{Deserialize, Serialize};
 
 /// The declarations of one validator that protocol version 4 added.
@@ -13,13 +13,25 @@ pub(crate) struct DeclarationRecord {
 
 /// Returns which of the live validators with the low `capacities` get no role, in a set of
 /// `validator_count` with `live_count` live ones. The highest capacities stay if a quorum needs them.
+///
+/// An undialable validator is of no use in a role. From protocol version 5 it stays only if the
+/// others could all be faulty.
 pub(crate) fn select_incapable_validators(
+    version: ProtocolVersion,
     mut capacities: Vec<(Capacity, ValidatorId)>,
     live_count: usize,
     validator_count: usize,
 ) -> Vec<ValidatorId> {
     capacities.sort_unstable();
-    capacities.truncate(live_count.saturating_sub(compute_quorum(validator_count)));
+    let quorum = compute_quorum(validator_count);
+    let mut max_count = live_count.saturating_sub(quorum);
+    if version.excludes_undialable_validators() {
+        let undialable_count = capacities.partition_point(|&(capacity, _)| capacity == Capacity(0));
+        let min_capable_count = validator_count - quorum + 1;
+        max_count =
+            max_count.max(undialable_count.min(live_count.saturating_sub(min_capable_count)));
+    }
+    capacities.truncate(max_count);
     capacities.into_iter().map(|(_, id)| id).collect()
 }
 

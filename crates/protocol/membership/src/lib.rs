@@ -30,6 +30,7 @@ mod parameters;
 pub mod participant;
 mod participation;
 mod registry;
+mod running_quorum;
 mod state;
 mod status;
 mod table;

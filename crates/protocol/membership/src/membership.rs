@@ -267,6 +267,11 @@ impl Membership {
         Some(Declaration { region, has_started_region, capacity })
     }
 
+    /// Returns the highest time that over a third of the validators have attested, or 0.
+    pub fn get_attested_time_ms(&self) -> u64 {
+        self.state.version_5_extension.attested_time_ms
+    }
+
     /// Returns the highest `signed_height` among the executed heartbeats of `validator`.
     pub fn get_last_heartbeat(&self, validator: ValidatorId) -> Option<Height> {
         self.state.registry.find_lifecycle(validator)?.last_heartbeat
@@ -286,15 +291,16 @@ impl Membership {
     }
 
     /// Returns whether `validator` can incur the ejection penalty, and is unseen for half of the
-    /// ejection timeout.
+    /// ejection timeout, or must show that it runs before it joins.
     pub fn needs_heartbeat(&self, validator: ValidatorId) -> bool {
         let State { registry, parameters, height, .. } = &*self.state;
         let Some(lifecycle) = registry.find_lifecycle(validator) else { return false };
         let unseen_time = height.0.saturating_sub(registry.get_last_seen_height(validator).0);
-        lifecycle.has_joined(*height)
+        let risks_ejection = lifecycle.has_joined(*height)
             && lifecycle.has_duties(height.get_next())
             && !matches!(lifecycle.stage, ValidatorStage::Ejected | ValidatorStage::Slashed)
-            && unseen_time >= parameters.ejection_timeout / 2
+            && unseen_time >= parameters.ejection_timeout / 2;
+        risks_ejection || self.state.needs_join_heartbeat(validator)
     }
 
     /// Returns the groups that can be selected, ascending by ID. There is at least one.
@@ -477,8 +483,11 @@ impl Membership {
 
 impl Serialize for Membership {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if self.state.has_extension() {
-            (&self.state, &self.state.extension).serialize(serializer)
+        let State { extension, version_5_extension, .. } = &self.state;
+        if self.state.has_version_5_extension() {
+            (&self.state, extension, version_5_extension).serialize(serializer)
+        } else if self.state.has_extension() {
+            (&self.state, extension).serialize(serializer)
         } else {
             (&self.state,).serialize(serializer)
         }
@@ -487,7 +496,7 @@ impl Serialize for Membership {
 
 impl<'de> Deserialize<'de> for Membership {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Self::load_state(deserializer.deserialize_tuple(2, StateVisitor)?).map_err(Error::custom)
+        Self::load_state(deserializer.deserialize_tuple(3, StateVisitor)?).map_err(Error::custom)
     }
 }
 
@@ -506,6 +515,10 @@ impl<'de> Visitor<'de> for StateVisitor {
         if state.has_extension() {
             state.extension =
                 parts.next_element()?.ok_or_else(|| Error::missing_field("extension"))?;
+        }
+        if state.has_version_5_extension() {
+            state.version_5_extension =
+                parts.next_element()?.ok_or_else(|| Error::missing_field("version_5_extension"))?;
         }
         Ok(state)
     }

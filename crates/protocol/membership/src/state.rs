@@ -1,6 +1,6 @@
 //! The replicated state: its fields, its commitment and the checks of decoded data.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use dervanta_crypto::Hash;
@@ -52,6 +52,23 @@ pub(crate) struct State {
     /// the default value.
     #[serde(skip)]
     pub extension: StateExtension,
+    /// The same, after `extension` and if [`Self::has_version_5_extension`].
+    #[serde(skip)]
+    pub version_5_extension: Version5Extension,
+}
+
+/// The part of the state that protocol version 5 added.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Version5Extension {
+    /// The validators that were not running at each of the consecutive epoch ends, up to the last,
+    /// at which the quorum needed the first queued exit. Each has the first of those heights.
+    pub exit_blockers: Arc<BTreeMap<ValidatorId, Height>>,
+    /// The highest timestamp of a block of this version or a later one.
+    pub max_timestamp_ms: u64,
+    /// While a jump is held, the newest attestation of each validator, if above the confirmed time.
+    pub attestations: Arc<BTreeMap<ValidatorId, u64>>,
+    /// The highest time that a correct validator has certainly attested.
+    pub attested_time_ms: u64,
 }
 
 /// The part of the state that protocol version 4 added.
@@ -151,6 +168,7 @@ impl State {
             lanes: LaneSchedule::default(),
             upgrade: Upgrade::default(),
             extension: StateExtension::default(),
+            version_5_extension: Version5Extension::default(),
         }
     }
 
@@ -178,8 +196,17 @@ impl State {
         self.extension.declarations.edit_or_default(self.registry.get_row_index(id))
     }
 
+    /// Returns the version of the last block that has started to execute.
+    pub fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::from_number(self.upgrade.get_version(self.height))
+    }
+
     pub fn has_extension(&self) -> bool {
-        ProtocolVersion::from_number(self.upgrade.get_version(self.height)).rewards_participation()
+        self.get_version().rewards_participation()
+    }
+
+    pub fn has_version_5_extension(&self) -> bool {
+        self.get_version() >= ProtocolVersion::V5
     }
 
     pub fn find_key_setup_index(&self, group_id: GroupId) -> Option<usize> {
@@ -220,6 +247,7 @@ impl State {
             lanes,
             upgrade,
             extension,
+            version_5_extension,
         } = self;
         let part_hashes = (
             registry.compute_hash(),
@@ -243,7 +271,12 @@ impl State {
                 part_hashes,
             ),
         );
-        if self.has_extension() { extension.extend_hash(base_hash) } else { base_hash }
+        let hash = if self.has_extension() { extension.extend_hash(base_hash) } else { base_hash };
+        if self.has_version_5_extension() {
+            hash_value("dervanta/membership-version-5", &(hash, version_5_extension))
+        } else {
+            hash
+        }
     }
 
     /// Checks the invariants that reads rely on, and derives the fields that are not serialized.

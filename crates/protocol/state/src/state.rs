@@ -136,6 +136,12 @@ impl State {
         self.tip.time.get_confirmed_time_ms()
     }
 
+    /// Returns the time from which the bonds of the tip's validators and groups are locked for an
+    /// evidence period.
+    pub fn get_lock_time_ms(&self) -> u64 {
+        self.tip.time.get_lock_time_ms(ProtocolVersion::from_number(self.tip.version))
+    }
+
     /// Returns the sum of all coins, which no block changes.
     pub fn compute_total_coins(&self) -> u128 {
         self.ledger.compute_total_coins() + self.membership.get_participation().income.sum_coins()

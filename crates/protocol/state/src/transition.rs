@@ -88,6 +88,7 @@ impl State {
                 &header.lanes,
                 &block.lane_batches,
             ),
+            self.membership.get_attested_time_ms(),
         );
         let context = BlockContext {
             chain_id: self.chain_id,

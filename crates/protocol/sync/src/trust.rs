@@ -204,8 +204,16 @@ impl<C: LocalChain> TrustRoot<C> {
 
     fn iter_unexpired_checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
         let now_ms = self.chain.get_unix_time_ms();
-        (self.newest_checkpoint.into_iter().chain([self.create_tip_checkpoint()]))
-            .filter(move |checkpoint| !checkpoint.is_expired(&self.genesis, now_ms))
+        let state = self.chain.read_state();
+        let tip = self.has_locked_bonds(&state, now_ms).then(|| state.create_checkpoint());
+        let newest =
+            self.newest_checkpoint.filter(|newest| !newest.is_expired(&self.genesis, now_ms));
+        newest.into_iter().chain(tip)
+    }
+
+    /// Returns whether no bond of the tip `state` can have been unlocked by `now_ms`.
+    fn has_locked_bonds(&self, state: &State, now_ms: u64) -> bool {
+        now_ms.saturating_sub(state.get_lock_time_ms()) <= self.genesis.get_max_key_age_ms()
     }
 
     /// Returns the highest checkpoint that proves blocks above the tip. A peer's comes last, because
@@ -265,7 +273,7 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
 
     fn has_bonded_validators(&self) -> bool {
         let now_ms = self.chain.get_unix_time_ms();
-        !self.create_tip_checkpoint().is_expired(&self.genesis, now_ms)
+        self.has_locked_bonds(&self.chain.read_state(), now_ms)
             || Some(now_ms) <= self.get_pause_expiry_ms()
     }
 

@@ -32,9 +32,14 @@ impl Parameters {
     /// votes have ended before the beacon of that sample can be computed.
     pub fn get_sample_window(&self, height: Height) -> RangeInclusive<u64> {
         let interval = self.get_sample_interval();
-        let delay = self.get_late_vote_period_ms().div_ceil(self.round_interval_ms) + 1;
-        let last_height = height.0.next_multiple_of(interval).saturating_sub(delay);
+        let last_height =
+            height.0.next_multiple_of(interval).saturating_sub(self.get_sample_delay());
         last_height.saturating_sub(interval) + 1..=last_height
+    }
+
+    /// Returns the least number of heights from a sampled height to the block that selects it.
+    pub fn get_sample_delay(&self) -> u64 {
+        self.get_late_vote_period_ms().div_ceil(self.round_interval_ms) + 1
     }
 }
 

@@ -90,6 +90,37 @@ impl ProtocolVersion {
         self >= Self::V4
     }
 
+    /// Returns whether an exit or a join waits unless the running validators remain a quorum.
+    pub fn keeps_running_quorum(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Returns whether the first queued exit gets its groups before ejections and other groups.
+    pub fn prepares_groups_for_exits(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Returns whether undialable validators get no role even if less than a quorum is dialable.
+    pub fn excludes_undialable_validators(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Returns whether bond locks start at the highest timestamp, so that a node can age its tip
+    /// from the timestamp.
+    pub fn locks_bonds_by_timestamp(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Returns whether a timestamp can fall by less than the threshold of a jump.
+    pub fn permits_short_falls(self) -> bool {
+        self >= Self::V5
+    }
+
+    /// Returns whether heartbeats can attest the time, and so end the hold of a pause.
+    pub fn has_time_attestations(self) -> bool {
+        self >= Self::V5
+    }
+
     /// Returns whether a block can name the batches of lanes.
     pub fn has_lanes(self) -> bool {
         self >= Self::V2

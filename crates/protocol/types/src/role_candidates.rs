@@ -9,7 +9,7 @@ use crate::ValidatorId;
 /// The validators that are live, and those that are also capable, at one height.
 ///
 /// The state after the previous block determines it, so it is final before the height's beacon can
-/// be computed. At least two thirds of the validator set are capable. It decides only roles, and
+/// be computed. At least a third of the validator set is capable. It decides only roles, and
 /// never a group, a quorum, an aggregator or a backup. Clones share their data, and the default
 /// value excludes nobody.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ pub const VALIDATOR_TRANSACTION_NAMESPACE: &[u8] = b"dervanta/validator-transact
 pub enum ValidatorOperation {
     /// Shows that the validator is running. With a fresh nonce it is the restart fence.
     Heartbeat {
-        /// Random value drawn at each start.
+        /// Random value drawn at each start, or an [attestation](Self::create_time_attestation).
         nonce: [u8; 16],
     },
     /// Changes the address that peers dial, at most once in `epoch_length` heights.
@@ -118,7 +118,24 @@ pub struct ValidatorPriority {
     pub sender_rank: Hash,
 }
 
+/// The first half of the nonce of a heartbeat that attests a time.
+const TIME_ATTESTATION_PREFIX: [u8; 8] = *b"min-time";
+
 impl ValidatorOperation {
+    /// Returns the heartbeat that attests that the Unix time `time_ms` has passed.
+    pub fn create_time_attestation(time_ms: u64) -> Self {
+        let mut nonce = [0; 16];
+        nonce[..8].copy_from_slice(&TIME_ATTESTATION_PREFIX);
+        nonce[8..].copy_from_slice(&time_ms.to_be_bytes());
+        Self::Heartbeat { nonce }
+    }
+
+    /// Returns the time of a result of [`Self::create_time_attestation`].
+    pub fn get_attested_time_ms(&self) -> Option<u64> {
+        let Self::Heartbeat { nonce } = self else { return None };
+        Some(u64::from_be_bytes(nonce.strip_prefix(&TIME_ATTESTATION_PREFIX)?.try_into().ok()?))
+    }
+
     /// Returns the kind.
     pub fn get_kind(&self) -> ValidatorOperationKind {
         match self {

@@ -126,6 +126,8 @@ pub enum ExitWaitReason {
     TooFewValidators,
     /// The validator has yet to join the set.
     PendingJoin,
+    /// The running validators would be no quorum, so it waits until others return or are ejected.
+    TooFewVoters,
     /// Any value that a later release has added.
     #[serde(other)]
     Other,

@@ -18,8 +18,8 @@ use dervanta_node_core::{
 use dervanta_overlay::BanCause;
 use dervanta_state::State;
 use dervanta_types::{
-    BlockId, Certificate, Entry, FinalBlock, Height, LaneBatch, LaneBatchId, StateStatement,
-    TermId, TransactionId, ValidatorId, ValidatorOperation, View, Vote, VoteKind,
+    BlockId, Certificate, Entry, FinalBlock, Height, LaneBatch, LaneBatchId, ProtocolVersion,
+    StateStatement, TermId, TransactionId, ValidatorId, ValidatorOperation, View, Vote, VoteKind,
     compute_beacon_message, compute_notarization_message, compute_randomness, select_group_index,
 };
 
@@ -449,8 +449,11 @@ impl Checker {
             return Ok(());
         }
         let parent = describe_tip(&self.chain.state);
-        let is_timestamp_valid =
-            parent.time.permits_next_timestamp(&parameters, header.timestamp_ms);
+        let is_timestamp_valid = parent.time.permits_next_timestamp(
+            &parameters,
+            ProtocolVersion::from_number(header.version),
+            header.timestamp_ms,
+        );
         check_field("parent_id", header.parent_id == parent.statement.block_id)?;
         check_field("timestamp_ms", is_timestamp_valid)?;
         check_field("beacon", self.record_beacon(height, &header.beacon))?;

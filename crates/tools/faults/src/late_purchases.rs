@@ -56,6 +56,7 @@ impl Runner {
     }
 
     /// Returns the closing time of `height`, which a gap since before `start_height` may have delayed.
+    /// After a pause it is a lower bound, since it ignores attestations.
     async fn compute_closing_time_ms(&self, start_height: Height, height: Height) -> Result<u64> {
         let parameters = &self.genesis.header.parameters;
         let first_height =
@@ -71,6 +72,7 @@ impl Runner {
                 Height(position),
                 header.timestamp_ms,
                 is_block_congested(parameters, &header.lanes, &lane_batches),
+                0,
             );
         }
         Ok(time.get_closing_time_ms())

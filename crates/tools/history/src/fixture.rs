@@ -22,6 +22,8 @@ pub struct TestChain {
     pub segments: Vec<LaneSegment>,
     /// The batches of `segments`, whose entries are not executed.
     pub lane_batches: Vec<std::sync::Arc<LaneBatch>>,
+    /// The attested time of the membership before the next block.
+    pub attested_time_ms: u64,
     pub model: Model,
     /// Height `h` has index `h - 1`.
     pub receipt_roots: Vec<MerkleRoot>,
@@ -88,6 +90,7 @@ impl TestChain {
             version: PROTOCOL_VERSION,
             segments: Vec::new(),
             lane_batches: Vec::new(),
+            attested_time_ms: 0,
             receipt_roots: Vec::new(),
         }
     }
@@ -108,7 +111,9 @@ impl TestChain {
             height,
             timestamp_ms,
             is_block_congested(&self.header.parameters, &self.segments, &self.lane_batches),
+            self.attested_time_ms,
         );
+        self.model.set_attested_time(self.attested_time_ms);
         let context = BlockContext {
             chain_id: self.header.compute_chain_id(),
             version,

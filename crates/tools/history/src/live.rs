@@ -210,7 +210,10 @@ impl History {
         drop(model);
         let events = execution
             .finish_block(Vec::from_iter(final_block.block.iter_validator_transactions()).iter());
-        self.model.write().forfeit_bonds(sum_penalties(&events));
+        let mut model = self.model.write();
+        model.forfeit_bonds(sum_penalties(&events));
+        model.set_attested_time(membership.get_attested_time_ms());
+        drop(model);
 
         let group_keys = membership.get_group_keys();
         let first_seen_ms = {

@@ -15,6 +15,7 @@ const TEXT_BY_EXIT_WAIT_REASON: Record<NonNullable<Validator['exitWaitReason']>,
   too_few_groups: 'New groups, since too few could sign without it',
   too_few_validators: 'Another validator, since fewer than four would remain',
   pending_join: 'Its own entry into the validator set',
+  too_few_voters: 'The return or ejection of absent validators, since the quorum needs its votes',
   other: 'A reason that this explorer does not know',
 };
 

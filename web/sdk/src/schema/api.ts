@@ -460,10 +460,18 @@ export type ExitWaitReason =
   | 'too_few_groups'
   | 'too_few_validators'
   | 'pending_join'
+  | 'too_few_voters'
   | 'other';
 
 export const EXIT_WAIT_REASON = codec.defineOpenEnum(
-  ['epoch_end', 'earlier_exits', 'too_few_groups', 'too_few_validators', 'pending_join'],
+  [
+    'epoch_end',
+    'earlier_exits',
+    'too_few_groups',
+    'too_few_validators',
+    'pending_join',
+    'too_few_voters',
+  ],
   'other',
 );
 

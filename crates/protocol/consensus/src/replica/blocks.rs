@@ -36,7 +36,11 @@ impl Replica {
         let (context, parent) = (&self.round.context, &self.round.context.parent);
         header.height == self.round.height
             && header.parent_id == parent.statement.block_id
-            && parent.time.permits_next_timestamp(&self.env.parameters, header.timestamp_ms)
+            && parent.time.permits_next_timestamp(
+                &self.env.parameters,
+                ProtocolVersion::from_number(header.version),
+                header.timestamp_ms,
+            )
             && context.validators.get_position(header.proposer).is_some()
             && self.round.selection.as_ref().is_some_and(|held| held.beacon == header.beacon)
             && header.parent_state_root == parent.statement.state_root
@@ -135,6 +139,7 @@ impl Replica {
                 |(header, slots)| {
                     self.env.clock.get_time_since(header.timestamp_ms)
                         > slots.schedule.max_signable_age
+                        || self.round.is_unfounded_fall(&self.env, header.timestamp_ms)
                 },
             )
     }

@@ -41,6 +41,7 @@ use crate::environment::Environment;
 use crate::fence::Fence;
 use crate::lane_store::LaneStore;
 use crate::safety::HeightSafety;
+use crate::time_witness::TimeWitness;
 use crate::volunteers::Volunteers;
 use crate::{
     Action, HeightContext, Input, Now, Overlay, ReplicaConfig, SafetyRecord, SafetyState, Subject,
@@ -61,6 +62,7 @@ pub struct Replica {
     lanes: LaneStore,
     /// The ID of the newest heartbeat, with the time from which another may replace it.
     heartbeat: Option<(TransactionId, Duration)>,
+    time_witness: TimeWitness,
     participation: Participation,
     catch_up: CatchUp,
     deferred: DeferredMessages,
@@ -102,6 +104,7 @@ impl Replica {
             round,
             lanes: LaneStore::default(),
             heartbeat: None,
+            time_witness: TimeWitness::default(),
             participation: Participation::default(),
             deferred: DeferredMessages::default(),
             share_retries: BTreeMap::new(),
@@ -281,6 +284,7 @@ impl Replica {
         let round = &self.round;
         self.lanes.start_height(round.height, &round.context);
         self.check_log_against_state();
+        self.attest_time();
         self.start_participation_height();
     }
 

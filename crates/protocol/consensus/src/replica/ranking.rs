@@ -78,6 +78,7 @@ impl Replica {
             let age = self.env.clock.get_time_since(header.timestamp_ms);
             let seal_time = schedule.get_proposal_time(0);
             let is_backdated = age > schedule.max_proposal_age
+                || self.round.is_unfounded_fall(&self.env, header.timestamp_ms)
                 || self.round.conceals_jump(&self.env, header.timestamp_ms, seal_time);
             candidates.push(Candidate {
                 is_backdated: is_fresh && is_backdated,

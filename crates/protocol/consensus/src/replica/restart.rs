@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dervanta_lanes::LaneRequest;
 use dervanta_types::{
-    Entry, TransactionId, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorOperation,
+    Entry, ProtocolVersion, TransactionId, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorOperation,
     ValidatorTransaction, ValidatorTransactionBody,
 };
 
@@ -64,22 +64,42 @@ impl Replica {
         }
     }
 
-    /// Signs a heartbeat, at most once for each height. It replaces the previous one, once the data
-    /// path has had time to try all its routes for that.
+    /// Attests the time, if the ledger holds a pause that this node has measured.
+    pub(super) fn attest_time(&mut self) {
+        let (context, now) = (&self.round.context, self.env.clock.get_time());
+        let time_ms =
+            self.time_witness.record_block(&context.parameters, &context.parent.time, now);
+        if let Some(time_ms) = time_ms
+            && ProtocolVersion::from_number(context.version).has_time_attestations()
+            && self.is_voting()
+            && self.replace_heartbeat(ValidatorOperation::create_time_attestation(time_ms))
+        {
+            self.time_witness.record_attestation(now);
+        }
+    }
+
+    /// Submits a heartbeat with the nonce of the restart fence.
     pub(super) fn submit_heartbeat(&mut self) {
+        self.replace_heartbeat(self.fence.get_heartbeat());
+    }
+
+    /// Signs a heartbeat, at most once for each height. It replaces the previous one, once the data
+    /// path has had time to try all its routes for that. Returns whether it has signed.
+    fn replace_heartbeat(&mut self, operation: ValidatorOperation) -> bool {
         let now = self.env.clock.get_time();
         let is_recent = |(_, renewal_time)| now < renewal_time;
         if self.round.has_heartbeat || self.heartbeat.is_some_and(is_recent) {
-            return;
+            return false;
         }
         self.withdraw_heartbeat();
         self.round.has_heartbeat = true;
         self.persist_record(SafetyRecord::Signed(self.round.height));
-        let id = self.submit_operation(self.fence.get_heartbeat());
+        let id = self.submit_operation(operation);
         // One that is signed during catch-up may have expired, so it must not delay the next.
         let is_early = !self.fence.is_final() && self.round.selection.is_none();
         let delay = 2 * self.env.timing.retry_interval * u32::from(!is_early);
         self.heartbeat = Some((id, now + delay));
+        true
     }
 
     /// Signs a validator transaction, and passes it to the data path.

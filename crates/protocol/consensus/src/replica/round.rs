@@ -8,7 +8,7 @@ use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_lanes::LaneRequest;
 use dervanta_overlay::Retry;
 use dervanta_types::{
-    Batch, Block, BlockId, Certificate, Header, Height, ValidatorId, Vote, VoteKind,
+    Batch, Block, BlockId, Certificate, Header, Height, ProtocolVersion, ValidatorId, Vote, VoteKind,
     compute_randomness,
 };
 
@@ -186,7 +186,21 @@ impl Round {
 
     /// Returns the lowest valid timestamp of this height that is not behind the wall clock.
     pub fn select_timestamp_ms(&self, env: &Environment) -> u64 {
-        self.context.parent.time.select_next_timestamp_ms(&env.parameters, env.clock.get_unix_ms())
+        let version = ProtocolVersion::from_number(self.context.version);
+        self.context.parent.time.select_next_timestamp_ms(
+            &env.parameters,
+            version,
+            env.clock.get_unix_ms(),
+        )
+    }
+
+    /// Returns whether `timestamp_ms` is a short fall, although the wall clock shows no correction.
+    pub fn is_unfounded_fall(&self, env: &Environment, timestamp_ms: u64) -> bool {
+        self.context.parent.time.is_unfounded_fall(
+            &env.parameters,
+            timestamp_ms,
+            env.clock.get_unix_ms(),
+        )
     }
 
     /// Returns whether the ledger holds the rise to `timestamp_ms` as a jump.

@@ -40,7 +40,7 @@ impl ValidatorRegistry for BlockExecution<'_> {
         let can_exit = matches!(stage, ValidatorStage::Pending | ValidatorStage::Active);
         require(can_exit, Failure::AlreadyLeaving)?;
 
-        let time = self.get_time();
+        let time = self.get_duty_time();
         let State { registry, churn, .. } = &mut *self.state;
         let lifecycle = registry.edit_lifecycle(validator);
         if lifecycle.join_height.is_some() {

@@ -151,12 +151,12 @@ impl BlockExecution<'_> {
     /// Discards the group at `index` of those that await activation.
     pub(super) fn discard_qualified_group(&mut self, index: usize, cause: RemovalCause) {
         let group = self.state.groups.qualified.remove(index).group;
-        self.state.registry.release_bonds(&group.members, self.get_time());
+        self.state.registry.release_bonds(&group.members, self.get_duty_time());
         self.events.push(Event::Discarded { group_id: group.id, cause });
     }
 
     pub(super) fn discard_key_setup(&mut self, setup: &KeySetup, cause: RemovalCause) {
-        self.state.registry.release_bonds(setup.plan.get_members(), self.get_time());
+        self.state.registry.release_bonds(setup.plan.get_members(), self.get_duty_time());
         self.events.push(Event::Discarded { group_id: setup.get_group_id(), cause });
     }
 }

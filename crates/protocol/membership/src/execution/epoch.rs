@@ -2,6 +2,8 @@
 //!
 //! Joins and regions sample positions, so all of it reads the state before the last block of the epoch.
 
+use std::sync::Arc;
+
 use dervanta_crypto::Sampler;
 use dervanta_overlay::sort_rows_by_region;
 use dervanta_types::encoding::hash_value;
@@ -9,6 +11,7 @@ use dervanta_types::{Height, ValidatorId};
 
 use super::BlockExecution;
 use crate::hashed::Hashed;
+use crate::pacing::Pace;
 use crate::state::State;
 use crate::{Event, MIN_VALIDATOR_COUNT, ValidatorStage};
 
@@ -45,6 +48,7 @@ impl BlockExecution<'_> {
             validator_set,
         };
         self.remove_slashed_validators(&mut draft);
+        self.record_exit_blockers(&draft);
         self.eject_validators(&mut draft);
         self.admit_exits(&mut draft);
         if self.may_sample() {
@@ -72,7 +76,7 @@ impl BlockExecution<'_> {
 
     /// Updates the stages of the validators that join or leave at the next height.
     fn apply_fixed_changes(&mut self) {
-        let time = self.get_time();
+        let time = self.get_duty_time();
         let State { registry, validator_sets: [previous_set, current_set, _], .. } =
             &mut *self.state;
         let next_height = Some(self.height.get_next());
@@ -105,10 +109,22 @@ impl BlockExecution<'_> {
         slashed_ids.into_iter().for_each(|id| self.remove_validator(draft, id));
     }
 
+    /// Records who has kept the first queued exit waiting for a quorum, and since when. A validator
+    /// that avoids its ejection by heartbeats or by single votes could otherwise do that for ever.
+    fn record_exit_blockers(&mut self, draft: &Draft) {
+        let state = &*self.state;
+        let is_blocked = (state.find_first_exit())
+            .is_some_and(|id| state.is_needed_for_quorum(&draft.validator_set, id));
+        let blockers = &state.version_5_extension.exit_blockers;
+        let ids = draft.validator_set.iter().filter(|&&id| is_blocked && !state.is_running(id));
+        let blockers = ids.map(|&id| (id, blockers.get(&id).copied().unwrap_or(self.height)));
+        self.state.version_5_extension.exit_blockers = Arc::new(blockers.collect());
+    }
+
     /// Ejects the validators that are unseen for longest. The daily cap exists because ejecting
     /// correct nodes that are only cut off raises the share of Byzantine ones.
     fn eject_validators(&mut self, draft: &mut Draft) {
-        let State { parameters, registry, churn, .. } = &mut *self.state;
+        let State { parameters, registry, churn, version_5_extension, .. } = &mut *self.state;
         let day_length = DAY_MS / parameters.round_interval_ms;
         churn.ejection_heights.retain(|height| self.height.0 - height.0 < day_length);
         let daily_limit = (draft.validator_set.len() * DAILY_EJECTION_PERCENT / 100).max(1);
@@ -120,16 +136,44 @@ impl BlockExecution<'_> {
         // The signers of the parent's certificate are not recorded yet.
         let parent_height = self.height.0 - 1;
         let mut inactive_validators: Vec<_> = (draft.validator_set.iter())
-            .map(|&id| (registry.get_last_seen_height(id), id))
+            .map(|&id| {
+                let seen_height = registry.get_last_seen_height(id);
+                let blocking_height = version_5_extension.exit_blockers.get(&id);
+                (blocking_height.map_or(seen_height, |&height| height.min(seen_height)), id)
+            })
             .filter(|(last_seen, _)| last_seen.0 + parameters.ejection_timeout <= parent_height)
             .collect();
         inactive_validators.sort_unstable();
         inactive_validators.truncate(allowance.min(draft.removal_allowance));
-        for (_, validator) in inactive_validators {
+        for (seen_height, validator) in inactive_validators {
+            if self.should_defer_ejection(draft, validator, seen_height) {
+                return;
+            }
             self.remove_validator(draft, validator);
             self.take_ejection_penalty(validator);
             self.state.churn.ejection_heights.push_back(self.height);
         }
+    }
+
+    /// Returns whether the ejection of `validator` would make the groups unfit for which the first
+    /// queued exit has waited. It then waits for that exit, at most for one key setup.
+    fn should_defer_ejection(
+        &self,
+        draft: &Draft,
+        validator: ValidatorId,
+        seen_height: Height,
+    ) -> bool {
+        let (state, parameters) = (&*self.state, &self.state.parameters);
+        let lead_time = Pace::new(parameters, state.schedule.group_size.into()).lead_time;
+        let max_unseen_time = parameters.ejection_timeout + lead_time + parameters.epoch_length;
+        self.version.prepares_groups_for_exits()
+            && self.height.0 <= seen_height.0 + max_unseen_time
+            && state.find_first_exit().is_some_and(|exiting_id| {
+                exiting_id != validator
+                    && state.will_have_groups_without(&[exiting_id])
+                    && !state.will_have_groups_without(&[exiting_id, validator])
+                    && !state.is_needed_for_quorum(&draft.validator_set, exiting_id)
+            })
     }
 
     pub(super) fn take_ejection_penalty(&mut self, validator: ValidatorId) {
@@ -142,24 +186,46 @@ impl BlockExecution<'_> {
     }
 
     /// Admits exits in order of request, up to the first that would leave fewer than the minimum
-    /// number of groups under the departure limit.
+    /// number of groups under the departure limit, or no running quorum.
     ///
     /// Only logged groups count. That many of them cannot retire, so further exits would leave them
     /// selectable and unable to sign.
     fn admit_exits(&mut self, draft: &mut Draft) {
+        let mut count = None;
         for validator in self.state.list_exiting_validators() {
-            if draft.removal_allowance == 0 || !self.state.has_enough_groups_without(validator) {
+            let state = &*self.state;
+            if draft.removal_allowance == 0 || !state.has_enough_groups_without(validator) {
+                return;
+            }
+            let count =
+                count.get_or_insert_with(|| state.count_running_validators(&draft.validator_set));
+            if self.version.keeps_running_quorum() && !count.try_remove(state.is_running(validator))
+            {
                 return;
             }
             self.remove_validator(draft, validator);
         }
     }
 
+    /// Returns the first `churn_limit` queued validators whose joins keep a running quorum.
+    fn select_joins(&self, draft: &Draft, churn_limit: usize) -> Vec<ValidatorId> {
+        let (state, mut count) = (&*self.state, None);
+        let is_admitted = |&id: &ValidatorId| {
+            !self.version.keeps_running_quorum()
+                || (count
+                    .get_or_insert_with(|| state.count_running_validators(&draft.validator_set)))
+                .try_add(state.is_running(id))
+        };
+        state.churn.join_queue.iter().copied().filter(is_admitted).take(churn_limit).collect()
+    }
+
     /// Gives each new validator a random position, whose holder moves to the end.
     fn admit_joins(&mut self, draft: &mut Draft, churn_limit: usize) {
+        let ids = self.select_joins(draft, churn_limit);
         let State { registry, churn, .. } = &mut *self.state;
+        churn.join_queue.retain(|id| !ids.contains(id));
         let mut sampler = Sampler::new(hash_value("dervanta/positions", &self.randomness));
-        for id in churn.join_queue.drain(..churn_limit.min(churn.join_queue.len())) {
+        for id in ids {
             registry.edit_lifecycle(id).join_height = Some(draft.first_height);
             registry.record_activity(id, draft.first_height);
             let last_position = draft.validator_set.len();

@@ -1,5 +1,6 @@
 //! The steps of a block. `docs/spec/membership.md` specifies the rules.
 
+mod attestations;
 mod bonds;
 mod dkg;
 mod epoch;
@@ -74,6 +75,8 @@ pub struct BlockExecution<'a> {
     version: ProtocolVersion,
     height: Height,
     confirmed_time_ms: u64,
+    /// Whether the timestamp exceeds the confirmed time.
+    has_held_jump: bool,
     randomness: Hash,
     events: Vec<Event>,
     quotas: Quotas,
@@ -102,6 +105,7 @@ impl<'a> BlockExecution<'a> {
             chain_id,
             height,
             confirmed_time_ms,
+            has_held_jump: block.is_some_and(|block| block.header.timestamp_ms > confirmed_time_ms),
             randomness,
             events: Vec::new(),
             region_sizes: None,
@@ -111,6 +115,10 @@ impl<'a> BlockExecution<'a> {
             execution.discard_pending_groups();
         }
         execution.events.extend(execution.state.activate_upgrade());
+        if let Some(block) = block.filter(|_| execution.version.locks_bonds_by_timestamp()) {
+            let max_timestamp_ms = &mut execution.state.version_5_extension.max_timestamp_ms;
+            *max_timestamp_ms = block.header.timestamp_ms.max(*max_timestamp_ms);
+        }
         let rewards_participation = execution.version.rewards_participation();
         if rewards_participation {
             execution.record_validator_set();
@@ -161,6 +169,15 @@ impl<'a> BlockExecution<'a> {
         BlockTime { height: self.height, confirmed_time_ms: self.confirmed_time_ms }
     }
 
+    /// Returns the time from which a bond stays locked, if this block ends a duty.
+    fn get_duty_time(&self) -> BlockTime {
+        let max_timestamp_ms = self.state.version_5_extension.max_timestamp_ms;
+        BlockTime {
+            confirmed_time_ms: self.confirmed_time_ms.max(max_timestamp_ms),
+            ..self.get_time()
+        }
+    }
+
     /// Executes the block's validator transactions, whose signatures the caller has verified, and
     /// the steps that end a block. Returns the events of the whole block.
     pub fn finish_block<'b>(
@@ -168,6 +185,7 @@ impl<'a> BlockExecution<'a> {
         transactions: impl Iterator<Item = &'b ValidatorTransaction>,
     ) -> Vec<Event> {
         self.execute_transactions(transactions);
+        self.count_attestations();
         self.renew_terms();
         self.evaluate_complaints();
         self.advance_key_setups();

@@ -44,17 +44,31 @@ impl BlockExecution<'_> {
             status.departed_count = count_members(&group.members, &departed_ids);
             status.exiting_count = count_members(&group.members, &exiting_ids);
         }
-        let is_unfit = |setup: &mut KeySetup| {
-            let members = setup.plan.get_members();
-            count_members(members, &departed_ids) >= compute_departure_limit(members.len())
-                && !setup.tally.has_pending_complaints()
+        let blocked_ids = Vec::from_iter(self.find_exit_without_groups(&exiting_ids));
+        let is_unfit = |members: &[ValidatorId]| {
+            count_members(members, &departed_ids) + count_members(members, &blocked_ids)
+                >= compute_departure_limit(members.len())
         };
-        for setup in self.state.key_setups.extract_if(.., is_unfit).collect::<Vec<_>>() {
+        let setups = self.state.key_setups.extract_if(.., |setup| {
+            is_unfit(setup.plan.get_members()) && !setup.tally.has_pending_complaints()
+        });
+        for setup in setups.collect::<Vec<_>>() {
             self.discard_key_setup(&setup, RemovalCause::Departures);
         }
-        while let Some(index) = self.state.groups.qualified.iter().position(GroupEntry::is_unfit) {
+        let is_entry_unfit = |entry: &GroupEntry| is_unfit(&entry.group.members);
+        while let Some(index) = self.state.groups.qualified.iter().position(is_entry_unfit) {
             self.discard_qualified_group(index, RemovalCause::Departures);
         }
+    }
+
+    /// Returns the first queued exit, if it is among the `omitted_ids`, and would still wait after
+    /// the activation of every pending group. Those that it would make unfit then only take the
+    /// capacity of their replacements.
+    fn find_exit_without_groups(&self, omitted_ids: &[ValidatorId]) -> Option<ValidatorId> {
+        let mut queue = self.state.churn.exit_queue.iter().copied();
+        queue.find(|id| omitted_ids.binary_search(id).is_ok()).filter(|&id| {
+            self.version.prepares_groups_for_exits() && !self.state.will_have_groups_without(&[id])
+        })
     }
 
     /// Discards the pending groups of version 1, whose samples could be steered.
@@ -101,7 +115,7 @@ impl BlockExecution<'_> {
             // After the last of these, new groups omit the head of the exit queue.
             self.is_recount_due |= self.state.is_from_version_1(&groups.active[index]);
             let group = self.state.groups.retire_group(index, self.height);
-            self.state.registry.release_bonds(&group.members, self.get_time());
+            self.state.registry.release_bonds(&group.members, self.get_duty_time());
             self.events.push(Event::Retired { group_id: group.id, cause });
         }
     }

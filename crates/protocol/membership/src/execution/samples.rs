@@ -158,6 +158,7 @@ impl State {
         });
         let validator_count = self.get_validator_set(height).len();
         select_incapable_validators(
+            self.get_version(),
             capacities.collect(),
             validator_count - absent_ids.len(),
             validator_count,

@@ -34,6 +34,9 @@ impl BlockExecution<'_> {
         match &body.operation {
             ValidatorOperation::Heartbeat { .. } => {
                 self.execute_heartbeat(validator, body.signed_height);
+                if let Some(time_ms) = body.operation.get_attested_time_ms() {
+                    self.record_attestation(validator, time_ms);
+                }
             }
             ValidatorOperation::SetAddress { address } => {
                 registry.edit_record(validator).address.clone_from(address);

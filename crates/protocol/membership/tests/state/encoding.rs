@@ -15,10 +15,11 @@ fn decoding_rejects_or_exposes_every_changed_byte() {
     let mut chain = TestChain::new(4, parameters);
     chain.bond_validators(4..10);
     chain.request_exits([0]);
-    chain.advance_to(13);
+    chain.advance_until(100, |TestChain { membership, .. }| {
+        !membership.get_qualified_groups().is_empty()
+            && membership.get_key_setups().any(|setup| setup.get_dealings().count() > 0)
+    });
     let state = &chain.membership;
-    assert!(!state.get_qualified_groups().is_empty());
-    assert!(state.get_key_setups().any(|setup| setup.get_dealings().count() > 0));
     let (bytes, expected_hash) = (encode(state), state.compute_hash());
     for index in 0..bytes.len() {
         let mut changed_bytes = bytes.clone();

@@ -8,7 +8,7 @@ use dervanta_crypto::dkg::{Complaint, Dealing};
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash, hash_bytes};
 use dervanta_ledger::{Ledger, LedgerBuilder};
 use dervanta_membership::ceremony::Ceremony;
-use dervanta_membership::local_ceremony::run_local_ceremony;
+use dervanta_membership::local_ceremony::run_local_ceremony_with_version;
 use dervanta_membership::*;
 use dervanta_types::encoding::{decode, encode};
 use dervanta_types::*;
@@ -82,7 +82,7 @@ pub fn create_account_transaction(
 pub struct TestChain {
     pub membership: Membership,
     pub ledger: Ledger,
-    /// Validators that sign no certificate, and neither deal nor report.
+    /// Validators that sign no certificate or heartbeat, and neither deal nor report.
     pub silent_ids: BTreeSet<u32>,
     /// Validators that sign certificates, but whose dealings and reports the test sends itself.
     pub scripted_ids: BTreeSet<u32>,
@@ -103,6 +103,15 @@ pub struct TestChain {
 
 impl TestChain {
     pub fn new(validator_count: u32, parameters: Parameters) -> Self {
+        Self::from_version(ProtocolVersion::LATEST, validator_count, parameters)
+    }
+
+    /// Returns a chain whose membership follows the rules of `version`.
+    pub fn from_version(
+        version: ProtocolVersion,
+        validator_count: u32,
+        parameters: Parameters,
+    ) -> Self {
         let identities: Vec<_> = (0..validator_count).map(create_identity).collect();
         let registrations = (identities.iter())
             .map(|identity| identity.create_registration("node.test:7000".into(), OWNER))
@@ -113,8 +122,10 @@ impl TestChain {
         for balance in [INITIAL_BALANCE, INITIAL_BALANCE, 0].map(Amount) {
             builder.add_account(Account::new(Ed25519PublicKey([9; 32]), balance));
         }
+        let output =
+            run_local_ceremony_with_version(ceremony, &identities, version.get_number(), drop);
         Self {
-            membership: run_local_ceremony(ceremony, &identities, drop).unwrap().membership,
+            membership: output.unwrap().membership,
             ledger: builder.build(&create_parameters()).unwrap(),
             silent_ids: BTreeSet::new(),
             scripted_ids: BTreeSet::new(),
@@ -205,6 +216,7 @@ impl TestChain {
         mut transactions: Vec<ValidatorTransaction>,
     ) -> Vec<Outcome> {
         transactions.extend(self.create_key_setup_transactions());
+        transactions.extend(self.create_join_heartbeats());
         let (parent_height, total_coins) =
             (self.membership.get_height(), self.compute_total_coins());
         let (height, previous_state) = (parent_height.get_next(), self.membership.clone());
@@ -285,6 +297,16 @@ impl TestChain {
         let decoded_state: Membership = decode(&encode(state)).unwrap();
         assert_eq!(decoded_state.compute_hash(), state.compute_hash());
         assert!(decoded_state == *state);
+    }
+
+    fn create_join_heartbeats(&self) -> Vec<ValidatorTransaction> {
+        let ids = self.membership.iter_validators().map(|(id, _)| id).filter(|&id| {
+            self.get_status(id.0).stage == ValidatorStage::Pending
+                && self.membership.needs_heartbeat(id)
+                && !self.silent_ids.contains(&id.0)
+        });
+        let heartbeat = ValidatorOperation::Heartbeat { nonce: [0; 16] };
+        ids.map(|id| self.create_transaction(id.0, heartbeat.clone())).collect()
     }
 
     /// Correct members report no complaint. A test that sends a bad dealing scripts its victims.

@@ -3,10 +3,10 @@
 mod bonds;
 mod encoding;
 mod epochs;
+mod exits;
 mod fixture;
 mod key_log;
 mod key_setup;
-mod known_issues;
 mod participant;
 mod participation;
 mod quotas;
@@ -15,4 +15,5 @@ mod regions;
 mod rotation;
 mod sampling;
 mod slashing;
+mod times;
 mod upgrades;

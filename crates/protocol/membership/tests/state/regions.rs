@@ -77,22 +77,28 @@ fn lowest_capacities_lose_their_roles_while_a_quorum_remains() {
     assert_eq!(list_incapable_ids(chain.membership.get_role_candidates()), [4, 6]);
 }
 
-/// An undialable validator declares the capacity 0, and the state keeps a quorum capable.
+/// An undialable validator declares the capacity 0.
 #[test]
-#[should_panic(expected = "known issue: undialable validators are candidates for roles")]
-fn known_issue_undialable_validators_above_a_third_get_roles() {
-    let (mut chain, undialable_ids) = (TestChain::new(7, create_parameters()), [0, 1, 2]);
-    let declarations = undialable_ids.map(|id| (id, ValidatorOperation::SetCapacity(Capacity(0))));
-    execute_operations(&mut chain, &declarations);
-    for id in undialable_ids {
-        assert_eq!(
-            chain.membership.get_declaration(ValidatorId(id)).unwrap().capacity,
-            Capacity(0)
-        );
+fn undialable_validators_get_no_roles_while_over_a_third_is_dialable() {
+    use dervanta_types::ProtocolVersion::{V4, V5};
+    // The validator after the undialable ones has a low capacity.
+    for (version, undialable_count, expected_count) in
+        [(V4, 3, 2), (V5, 1, 2), (V5, 3, 3), (V5, 6, 4)]
+    {
+        let mut chain = TestChain::from_version(version, 7, create_parameters());
+        let declarations = (0..=undialable_count).map(|id| {
+            (
+                id,
+                ValidatorOperation::SetCapacity(Capacity(if id < undialable_count {
+                    0
+                } else {
+                    10
+                })),
+            )
+        });
+        execute_operations(&mut chain, &Vec::from_iter(declarations));
+        let candidates = chain.membership.get_role_candidates();
+        let incapable_ids = (0..7).filter(|&id| !candidates.is_capable(ValidatorId(id)));
+        assert!(incapable_ids.eq(0..expected_count), "{version:?} {undialable_count}");
     }
-    let candidates = chain.membership.get_role_candidates();
-    assert!(
-        undialable_ids.iter().all(|&id| !candidates.is_capable(ValidatorId(id))),
-        "known issue: undialable validators are candidates for roles"
-    );
 }

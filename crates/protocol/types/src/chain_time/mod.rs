@@ -1,7 +1,8 @@
 //! The times of a block. `docs/spec/time.md` specifies the rules.
 //!
 //! A pause of the chain and a wrong step of its clocks look the same, so the ledger does not judge
-//! a jump of the timestamp. It delays the irreversible effects, and lets a later block undo the jump.
+//! a jump of the timestamp. It delays the irreversible effects, and lets a later block undo the jump,
+//! unless validators attest that their monotonic clocks have measured it.
 
 use std::sync::Arc;
 
@@ -31,13 +32,35 @@ impl Parameters {
         self.extension.get_value(&parameter).unwrap_or(default_length)
     }
 
-    /// Returns the distance from the end of a round beyond which a timestamp is a jump or a fall.
+    /// Returns the distance from the end of a round beyond which a timestamp is a jump.
     ///
     /// It exceeds the backdating that validators tolerate: 58 network delays in the slowest view,
-    /// and 24 at the start of a round. A faulty proposer therefore cannot cause a fall.
+    /// and 24 at the start of a round. A faulty proposer therefore cannot cause so long a fall.
     pub fn get_jump_threshold_ms(&self) -> u64 {
         let delay_ms = self.network_delay_ms;
         MIN_JUMP_THRESHOLD_MS.max(60 * delay_ms).max(self.round_interval_ms + 30 * delay_ms)
+    }
+
+    /// Returns the distance below the end of a round beyond which a timestamp is a fall.
+    fn get_fall_threshold_ms(&self, version: ProtocolVersion) -> u64 {
+        if version.permits_short_falls() {
+            self.round_interval_ms + 8 * self.network_delay_ms
+        } else {
+            self.get_jump_threshold_ms()
+        }
+    }
+
+    /// Returns how much of its rise a block of `version` holds, if its timestamp is over the maximum
+    /// age of keys after its parent's confirmed time. `excess_ms` is the block's own part.
+    fn get_max_jump_ms(&self, version: ProtocolVersion, excess_ms: u64) -> u64 {
+        let max_key_age_ms = self.get_max_key_age_ms();
+        // No operator has confirmed this block, so as much as possible must stay reversible.
+        let is_parent_current = excess_ms.saturating_add(self.round_interval_ms) <= max_key_age_ms;
+        if version.locks_bonds_by_timestamp() && is_parent_current {
+            excess_ms.max(max_key_age_ms - max_key_age_ms / 8)
+        } else {
+            max_key_age_ms / 2
+        }
     }
 }
 
@@ -81,13 +104,29 @@ impl TimeDeferrals {
         compute_list_root((*self != Self::default()).then_some(self).as_slice())
     }
 
-    fn cancel_jumps(&mut self, mut shortfall_ms: u64) {
-        for jump in self.held_jumps.iter_mut().rev() {
-            let cancelled_ms = jump.duration_ms.min(shortfall_ms);
-            jump.duration_ms -= cancelled_ms;
-            shortfall_ms -= cancelled_ms;
-        }
+    fn sum_jumps_ms(&self) -> u64 {
+        self.held_jumps.iter().fold(0, |sum_ms, jump| sum_ms.saturating_add(jump.duration_ms))
+    }
+
+    /// Subtracts `shortfall_ms` from the jumps, the newest first.
+    fn cancel_jumps(&mut self, shortfall_ms: u64) {
+        shorten_jumps(self.held_jumps.iter_mut().rev(), shortfall_ms);
         self.held_jumps.retain(|jump| jump.duration_ms > 0);
+    }
+
+    /// Shortens the jumps, the oldest first, until their sum is at most `max_sum_ms`.
+    fn confirm_jumps(&mut self, max_sum_ms: u64) {
+        let excess_ms = self.sum_jumps_ms().saturating_sub(max_sum_ms);
+        shorten_jumps(self.held_jumps.iter_mut(), excess_ms);
+        self.held_jumps.retain(|jump| jump.duration_ms > 0);
+    }
+}
+
+fn shorten_jumps<'a>(jumps: impl Iterator<Item = &'a mut HeldJump>, mut total_ms: u64) {
+    for jump in jumps {
+        let part_ms = jump.duration_ms.min(total_ms);
+        jump.duration_ms -= part_ms;
+        total_ms -= part_ms;
     }
 }
 
@@ -131,8 +170,12 @@ impl ChainTime {
 
     /// Returns the timestamp less all held jumps. It rises by at least a round in each block.
     pub fn get_confirmed_time_ms(&self) -> u64 {
-        let jumps = self.deferrals.iter().flat_map(|deferrals| &deferrals.held_jumps);
-        jumps.fold(self.timestamp_ms, |time_ms, jump| time_ms.saturating_sub(jump.duration_ms))
+        self.timestamp_ms.saturating_sub(self.sum_held_jumps_ms())
+    }
+
+    /// Returns the distance from the confirmed time to the timestamp.
+    pub fn sum_held_jumps_ms(&self) -> u64 {
+        self.deferrals.as_ref().map_or(0, TimeDeferrals::sum_jumps_ms)
     }
 
     /// Returns the time by which draws close: the confirmed time, except in a grace period.
@@ -141,13 +184,28 @@ impl ChainTime {
         period.map_or_else(|| self.get_confirmed_time_ms(), |period| period.closing_time_ms)
     }
 
-    /// Returns the lowest valid timestamp of the next block that is at least `clock_ms`.
-    pub fn select_next_timestamp_ms(&self, parameters: &Parameters, clock_ms: u64) -> u64 {
+    /// Returns the time from which a node ages its own tip, if that is this block of `version`. The
+    /// bonds of its validators and groups stay locked for an evidence period from then.
+    pub fn get_lock_time_ms(&self, version: ProtocolVersion) -> u64 {
+        if version.locks_bonds_by_timestamp() {
+            self.timestamp_ms
+        } else {
+            self.get_confirmed_time_ms()
+        }
+    }
+
+    /// Returns the lowest timestamp from `clock_ms` on that is valid for a next block of `version`.
+    pub fn select_next_timestamp_ms(
+        &self,
+        parameters: &Parameters,
+        version: ProtocolVersion,
+        clock_ms: u64,
+    ) -> u64 {
         let interval_ms = parameters.round_interval_ms;
         let timestamp_ms = clock_ms.max(self.get_confirmed_time_ms().saturating_add(interval_ms));
         let round_end_ms = self.timestamp_ms.saturating_add(interval_ms);
         let is_fall =
-            round_end_ms.saturating_sub(timestamp_ms) > parameters.get_jump_threshold_ms();
+            round_end_ms.saturating_sub(timestamp_ms) > parameters.get_fall_threshold_ms(version);
         if is_fall { timestamp_ms } else { timestamp_ms.max(round_end_ms) }
     }
 
@@ -157,13 +215,38 @@ impl ChainTime {
         timestamp_ms.saturating_sub(round_end_ms) > parameters.get_jump_threshold_ms()
     }
 
-    /// Returns whether the next block may have `timestamp_ms`.
-    pub fn permits_next_timestamp(&self, parameters: &Parameters, timestamp_ms: u64) -> bool {
-        self.select_next_timestamp_ms(parameters, timestamp_ms) == timestamp_ms
+    /// Returns whether a next block of `version` may have `timestamp_ms`.
+    pub fn permits_next_timestamp(
+        &self,
+        parameters: &Parameters,
+        version: ProtocolVersion,
+        timestamp_ms: u64,
+    ) -> bool {
+        self.select_next_timestamp_ms(parameters, version, timestamp_ms) == timestamp_ms
+    }
+
+    /// Returns whether `timestamp_ms` is a fall that backdating could explain, because `clock_ms`
+    /// shows no correction since this block.
+    ///
+    /// The rise after such a fall would be confirmed, so it would release a part of a held jump.
+    pub fn is_unfounded_fall(
+        &self,
+        parameters: &Parameters,
+        timestamp_ms: u64,
+        clock_ms: u64,
+    ) -> bool {
+        let round_end_ms = self.timestamp_ms.saturating_add(parameters.round_interval_ms);
+        // This block was at most 2 delays ahead of a clock that is within 2 delays of `clock_ms`.
+        let is_corrected =
+            clock_ms.saturating_add(4 * parameters.network_delay_ms) < self.timestamp_ms;
+        (1..=parameters.get_jump_threshold_ms())
+            .contains(&round_end_ms.saturating_sub(timestamp_ms))
+            && !is_corrected
     }
 
     /// Returns the time of the next block, which has `version`, `height` and `timestamp_ms`.
-    /// `is_congested` is its result of [`is_block_congested`].
+    /// `is_congested` is its result of [`is_block_congested`]. `attested_time_ms` is a time that
+    /// earlier blocks prove to have passed, and 0 before protocol version 5.
     #[must_use]
     pub fn compute_next_time(
         &self,
@@ -172,6 +255,7 @@ impl ChainTime {
         height: Height,
         timestamp_ms: u64,
         is_congested: bool,
+        attested_time_ms: u64,
     ) -> Self {
         if !version.has_confirmed_time() {
             return Self::new(timestamp_ms);
@@ -185,21 +269,25 @@ impl ChainTime {
         deferrals.cancel_jumps(shortfall_ms);
         deferrals.held_jumps.retain(|jump| jump.release_height > height);
         let mut duration_ms = excess_ms;
-        let max_key_age_ms = parameters.get_max_key_age_ms();
         let age_ms = timestamp_ms.saturating_sub(self.get_confirmed_time_ms());
-        if age_ms > max_key_age_ms {
-            // Keys age from the confirmed time, so holding the whole jump would expire the new ones.
+        if age_ms > parameters.get_max_key_age_ms() {
+            // Clients age keys from the confirmed time, so holding everything would expire new keys.
             // A testnet's genesis has a fixed date, and its draws must close on time from the start.
             deferrals.held_jumps.clear();
-            let max_duration_ms = if height == Height(1) { 0 } else { max_key_age_ms / 2 };
+            let max_duration_ms = if height == Height(1) {
+                0
+            } else {
+                parameters.get_max_jump_ms(version, excess_ms)
+            };
             duration_ms = age_ms.saturating_sub(parameters.round_interval_ms).min(max_duration_ms);
         }
         if duration_ms > threshold_ms {
             let release_height = Height(height.0 + parameters.get_jump_hold_length());
             deferrals.held_jumps.push(HeldJump { release_height, duration_ms });
         }
+        deferrals.confirm_jumps(timestamp_ms.saturating_sub(attested_time_ms));
 
-        let is_gap = excess_ms > parameters.get_close_tolerance_ms() || shortfall_ms > threshold_ms;
+        let is_gap = excess_ms > parameters.get_close_tolerance_ms() || shortfall_ms > 0;
         let parent_period = deferrals.grace_period.take().unwrap_or_default();
         let max_end_ms = timestamp_ms.saturating_add(CLOSING_GRACE_MS);
         // The backlog of a pause can take longer than one grace period to drain.

@@ -1,5 +1,6 @@
 use super::*;
 use crate::ParameterExtension;
+use crate::ProtocolVersion::{V4, V5};
 
 const START_MS: u64 = 1_800_000_000_000;
 const ROUND_MS: u64 = 5000;
@@ -9,8 +10,10 @@ const HOLD_LENGTH: u64 = 3;
 #[derive(Clone)]
 struct TestChain {
     parameters: Parameters,
+    version: ProtocolVersion,
     height: Height,
     time: ChainTime,
+    attested_time_ms: u64,
     /// Those of the next block.
     segments: Vec<LaneSegment>,
     batches: Vec<Arc<LaneBatch>>,
@@ -23,22 +26,32 @@ impl TestChain {
             .with_value(&ExtensionParameter::JUMP_HOLD_LENGTH, HOLD_LENGTH);
         let parameters = Parameters { extension, ..Parameters::default() };
         let time = ChainTime::from_deferrals(START_MS, TimeDeferrals::default());
-        Self { parameters, height: Height(1), time, segments: Vec::new(), batches: Vec::new() }
+        let (version, height) = (ProtocolVersion::LATEST, Height(1));
+        Self {
+            parameters,
+            version,
+            height,
+            time,
+            attested_time_ms: 0,
+            segments: Vec::new(),
+            batches: Vec::new(),
+        }
     }
 
     /// Appends a block at `clock_ms`, and returns its timestamp, confirmed time and closing time.
     /// All are relative to `START_MS`.
     fn append_block(&mut self, clock_ms: u64) -> [u64; 3] {
-        let Self { parameters, height, time, segments, batches } = self;
-        let timestamp_ms = time.select_next_timestamp_ms(parameters, START_MS + clock_ms);
-        assert!(time.permits_next_timestamp(parameters, timestamp_ms));
+        let Self { parameters, version, height, time, attested_time_ms, segments, batches } = self;
+        let timestamp_ms = time.select_next_timestamp_ms(parameters, *version, START_MS + clock_ms);
+        assert!(time.permits_next_timestamp(parameters, *version, timestamp_ms));
         *height = height.get_next();
         let next = time.compute_next_time(
             parameters,
-            ProtocolVersion::V4,
+            *version,
             *height,
             timestamp_ms,
             is_block_congested(parameters, &std::mem::take(segments), &std::mem::take(batches)),
+            *attested_time_ms,
         );
         assert!(next.get_confirmed_time_ms() >= time.get_confirmed_time_ms() + ROUND_MS);
         assert!(next.get_closing_time_ms() >= time.get_closing_time_ms());
@@ -60,18 +73,21 @@ fn holds_a_jump_above_the_threshold_for_the_hold_length() {
 
 #[test]
 fn permits_a_fall_only_beyond_the_threshold_and_above_the_confirmed_time() {
-    let mut chain = TestChain::new();
-    chain.append_block(100_000);
-    for (offset_ms, expected) in [
-        (9999, false),
-        (10_000, true),
-        (74_999, true),
-        (75_000, false),
-        (104_999, false),
-        (105_000, true),
-    ] {
-        let actual = chain.time.permits_next_timestamp(&chain.parameters, START_MS + offset_ms);
-        assert_eq!(actual, expected, "offset_ms={offset_ms}");
+    for (version, threshold_ms) in [(V4, 30_000), (V5, 9000)] {
+        let mut chain = TestChain { version, ..TestChain::new() };
+        chain.append_block(100_000);
+        for (offset_ms, expected) in [
+            (9999, false),
+            (10_000, true),
+            (104_999 - threshold_ms, true),
+            (105_000 - threshold_ms, false),
+            (104_999, false),
+            (105_000, true),
+        ] {
+            let actual =
+                chain.time.permits_next_timestamp(&chain.parameters, version, START_MS + offset_ms);
+            assert_eq!(actual, expected, "{version:?} offset_ms={offset_ms}");
+        }
     }
 }
 
@@ -81,6 +97,22 @@ fn fall_cancels_the_newest_jump_first() {
     let confirmed_times_ms =
         [100_000, HOUR_MS, 110_000, 115_000].map(|clock_ms| chain.append_block(clock_ms)[1]);
     assert_eq!(confirmed_times_ms, [5000, 10_000, 15_000, 115_000]);
+}
+
+/// The chain pauses for an hour, and its clocks then step by another.
+#[test]
+fn attested_time_confirms_the_oldest_jumps_and_keeps_the_grace_period() {
+    let mut chain = TestChain::new();
+    chain.append_block(HOUR_MS);
+    chain.attested_time_ms = START_MS + HOUR_MS;
+    assert_eq!(chain.append_block(2 * HOUR_MS), [2 * HOUR_MS, HOUR_MS, HOUR_MS]);
+    assert_eq!(chain.append_block(HOUR_MS + 10_000)[..2], [HOUR_MS + 10_000, HOUR_MS + 5000]);
+
+    let mut chain = TestChain::new();
+    chain.append_block(40_000);
+    chain.attested_time_ms = START_MS + 40_000;
+    assert_eq!(chain.append_block(45_000), [45_000, 40_000, 0]);
+    assert_eq!(chain.append_block(50_000), [50_000, 45_000, 45_000]);
 }
 
 #[test]
@@ -229,26 +261,73 @@ fn backlog_of_slow_producers_delays_a_close_unless_it_drains_within_the_block() 
 
 /// The clocks step 40 s ahead before the first block, and are corrected 20 s later.
 #[test]
-#[should_panic(expected = "known issue: the next block waits for the timestamp of a held jump")]
-fn known_issue_late_correction_of_a_held_step_delays_the_next_block() {
-    let mut chain = TestChain::new();
-    assert_eq!(chain.append_block(45_000)[..2], [45_000, 5000]);
-    let [timestamp_ms, ..] = chain.append_block(25_000);
-    assert_eq!(
-        timestamp_ms, 25_000,
-        "known issue: the next block waits for the timestamp of a held jump"
-    );
+fn late_correction_of_a_held_step_delays_no_block() {
+    for (version, expected) in [(V4, [50_000, 10_000]), (V5, [25_000, 10_000])] {
+        let mut chain = TestChain { version, ..TestChain::new() };
+        assert_eq!(chain.append_block(45_000)[..2], [45_000, 5000]);
+        assert_eq!(chain.append_block(25_000)[..2], expected, "{version:?}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the keys expire in the second pause")]
-fn known_issue_two_pauses_of_four_days_expire_the_keys() {
-    const PAUSE_MS: u64 = 4 * 24 * HOUR_MS;
-    let mut chain = TestChain { parameters: Parameters::default(), ..TestChain::new() };
-    let max_key_age_ms = chain.parameters.get_max_key_age_ms();
-    assert!(PAUSE_MS < max_key_age_ms);
-    let times_ms = (0..15).map(|index| chain.append_block(PAUSE_MS + index * ROUND_MS));
-    let [timestamp_ms, confirmed_time_ms, _] = *Vec::from_iter(times_ms).last().unwrap();
-    let age_ms = timestamp_ms + PAUSE_MS - confirmed_time_ms;
-    assert!(age_ms <= max_key_age_ms, "known issue: the keys expire in the second pause");
+fn short_fall_needs_a_clock_that_is_behind_the_parent() {
+    let mut chain = TestChain::new();
+    chain.append_block(100_000);
+    for (timestamp_ms, clock_ms, expected) in [
+        (90_000, 98_000, true),
+        (90_000, 97_999, false),
+        (74_999, 100_000, false),
+        (105_000, 105_000, false),
+    ] {
+        let actual = chain.time.is_unfounded_fall(
+            &chain.parameters,
+            START_MS + timestamp_ms,
+            START_MS + clock_ms,
+        );
+        assert_eq!(actual, expected, "timestamp_ms={timestamp_ms} clock_ms={clock_ms}");
+    }
+}
+
+const PAUSE_MS: u64 = 4 * 24 * HOUR_MS;
+
+/// Returns a chain with the default parameters, 15 blocks after a pause of four days.
+fn create_resumed_chain(version: ProtocolVersion) -> TestChain {
+    let mut chain = TestChain { version, parameters: Parameters::default(), ..TestChain::new() };
+    (0..15).for_each(|index| _ = chain.append_block(PAUSE_MS + index * ROUND_MS));
+    chain
+}
+
+#[test]
+fn pauses_of_four_days_in_a_row_expire_no_tip() {
+    for version in [V4, V5] {
+        let mut chain = create_resumed_chain(version);
+        let max_key_age_ms = chain.parameters.get_max_key_age_ms();
+        for clock_ms in [2, 3, 4].map(|pause_count| pause_count * PAUSE_MS) {
+            let age_ms = START_MS + clock_ms - chain.time.get_lock_time_ms(version);
+            assert_eq!(age_ms <= max_key_age_ms, version == V5, "{version:?} clock_ms={clock_ms}");
+            // Clients accept the new state.
+            assert!(clock_ms - chain.append_block(clock_ms)[1] < max_key_age_ms * 9 / 10);
+        }
+    }
+}
+
+#[test]
+fn step_that_suspends_no_validator_is_reversible_after_a_long_pause() {
+    let max_key_age_ms = Parameters::default().get_max_key_age_ms();
+    for error_ms in [PAUSE_MS, max_key_age_ms - ROUND_MS] {
+        let (mut chain, true_time_ms) = (create_resumed_chain(V5), PAUSE_MS + 15 * ROUND_MS);
+        assert!(chain.append_block(true_time_ms + error_ms)[1] <= true_time_ms);
+        assert_eq!(chain.append_block(true_time_ms + ROUND_MS)[0], true_time_ms + ROUND_MS);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the checkpoint expires in the second pause")]
+fn known_issue_two_pauses_of_four_days_expire_a_checkpoint() {
+    let chain = create_resumed_chain(V5);
+    let age_ms = START_MS + 2 * PAUSE_MS - chain.time.get_confirmed_time_ms();
+    assert!(
+        age_ms <= chain.parameters.get_max_key_age_ms(),
+        "known issue: the checkpoint expires in the second pause"
+    );
 }

@@ -121,7 +121,7 @@ impl TipTracker {
 
     pub fn may_follow_chain(&self) -> bool {
         let now_ms = self.clock.get_unix_time_ms();
-        now_ms.saturating_sub(self.tip_state.get_confirmed_time_ms()) <= self.max_key_age_ms
+        now_ms.saturating_sub(self.tip_state.get_lock_time_ms()) <= self.max_key_age_ms
             || Some(now_ms) <= self.pause_expiry_ms
     }
 

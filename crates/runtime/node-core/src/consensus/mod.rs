@@ -57,7 +57,7 @@ impl ConsensusDriver {
         let monitor_seed = hash_value("dervanta/diagnosis-seed", &config.seed);
         Self {
             monitor: Monitor::new(&chain.head.get_genesis().header.parameters, monitor_seed),
-            parent_time_ms: context.parent.time.get_confirmed_time_ms(),
+            parent_time_ms: context.parent.get_lock_time_ms(),
             replica: Replica::new(config, safety, context, chain.head.get_clock().read_now()),
             chain,
             host,
@@ -171,7 +171,7 @@ impl ConsensusDriver {
             self.monitor.neighbours.handle_link_change(peer, is_connected);
         }
         if let Input::Executed(context) = &input {
-            self.parent_time_ms = context.parent.time.get_confirmed_time_ms();
+            self.parent_time_ms = context.parent.get_lock_time_ms();
         }
         let now = self.read_now();
         if let Some(input) = self.host.get_extension().filter_input(now, input) {

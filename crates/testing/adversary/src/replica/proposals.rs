@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use dervanta_consensus::{Artifact, Message, Proposal, Route, Ticket, ViewSchedule};
 use dervanta_types::{
-    Batch, Entry, Header, Height, LaneBatchId, PROPOSAL_NAMESPACE, VALIDATOR_TRANSACTION_NAMESPACE,
-    ValidatorId, ValidatorOperation, ValidatorTransaction, ValidatorTransactionBody, View,
-    compute_proposal_payload,
+    Batch, Entry, Header, Height, LaneBatchId, PROPOSAL_NAMESPACE, ProtocolVersion,
+    VALIDATOR_TRANSACTION_NAMESPACE, ValidatorId, ValidatorOperation, ValidatorTransaction,
+    ValidatorTransactionBody, View, compute_proposal_payload,
 };
 
 use super::environment::{Envelope, Environment};
@@ -274,7 +274,8 @@ fn list_variants(header: &Header) -> [Header; 2] {
 
 fn get_min_timestamp_ms(env: &Environment) -> u64 {
     let context = &env.get_round().context;
-    context.parent.time.select_next_timestamp_ms(&context.parameters, 0)
+    let version = ProtocolVersion::from_number(context.version);
+    context.parent.time.select_next_timestamp_ms(&context.parameters, version, 0)
 }
 
 fn forge_timestamp(env: &mut Environment, header: &mut Header) {

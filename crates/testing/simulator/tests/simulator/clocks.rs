@@ -25,11 +25,11 @@ fn start_chain(seed: u64, validator_count: usize) -> TestResult<Simulation> {
     Ok(start_network(&config)?.0)
 }
 
-fn set_clock_offsets(simulation: &mut Simulation, nodes: Range<NodeIndex>, offset_ms: i64) {
+pub fn set_clock_offsets(simulation: &mut Simulation, nodes: Range<NodeIndex>, offset_ms: i64) {
     nodes.for_each(|index| simulation.apply_fault(Fault::SetClockOffset(index, offset_ms)));
 }
 
-fn run_blocks(simulation: &mut Simulation, block_count: u64) -> TestResult {
+pub fn run_blocks(simulation: &mut Simulation, block_count: u64) -> TestResult {
     (0..block_count).try_for_each(|_| {
         run_to_height(simulation, simulation.get_final_height().get_next()).map(drop)
     })
@@ -45,7 +45,10 @@ fn assert_chain_offset(simulation: &mut Simulation, offset_ms: i64) -> TestResul
 }
 
 /// Returns the time from `close_time_ms` to the closing of the draw, which must not be early.
-fn measure_closing_delay_ms(simulation: &mut Simulation, close_time_ms: u64) -> TestResult<u64> {
+pub fn measure_closing_delay_ms(
+    simulation: &mut Simulation,
+    close_time_ms: u64,
+) -> TestResult<u64> {
     let is_closed = |state: &Simulation| get_draw(state).status != DrawStatus::Open;
     simulation.run_until(10 * TIMEOUT, "the closing of the draw", is_closed)?;
     Ok(get_true_time_ms(simulation).checked_sub(close_time_ms).expect("the draw closed early"))

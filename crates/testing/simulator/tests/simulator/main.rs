@@ -10,6 +10,7 @@ mod long_pause;
 mod observers;
 mod overload;
 mod participation;
+mod pauses;
 mod proposers;
 mod purchases;
 mod restart;

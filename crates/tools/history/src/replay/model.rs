@@ -193,6 +193,11 @@ impl Model {
             + u128::from(self.pooled)
     }
 
+    /// Records the attested time of the membership after the last replayed block.
+    pub fn set_attested_time(&mut self, time_ms: u64) {
+        self.timeline.attested_time_ms = time_ms;
+    }
+
     /// Records the `penalties` of the last replayed block.
     pub fn forfeit_bonds(&mut self, penalties: Amount) {
         self.bonds.bonded.0 -= penalties.0;

@@ -18,6 +18,8 @@ pub(super) struct Timeline {
     jumps_ms: BTreeMap<u64, u64>,
     grace_end_ms: u64,
     congestion_end_ms: u64,
+    /// The attested time of the membership after the last block.
+    pub attested_time_ms: u64,
 }
 
 impl Timeline {
@@ -29,6 +31,7 @@ impl Timeline {
             jumps_ms: BTreeMap::new(),
             grace_end_ms: 0,
             congestion_end_ms: 0,
+            attested_time_ms: 0,
         }
     }
 
@@ -51,6 +54,22 @@ impl Timeline {
         version: u32,
         timestamp_ms: u64,
     ) -> BTreeMap<u64, u64> {
+        let mut jumps_ms = self.compute_unattested_jumps(parameters, version, timestamp_ms);
+        let mut max_sum_ms = timestamp_ms.saturating_sub(self.attested_time_ms);
+        for jump_ms in jumps_ms.values_mut().rev() {
+            *jump_ms = max_sum_ms.min(*jump_ms);
+            max_sum_ms -= *jump_ms;
+        }
+        jumps_ms.retain(|_, jump_ms| *jump_ms > 0);
+        jumps_ms
+    }
+
+    fn compute_unattested_jumps(
+        &self,
+        parameters: &Parameters,
+        version: u32,
+        timestamp_ms: u64,
+    ) -> BTreeMap<u64, u64> {
         if version < 4 {
             return BTreeMap::new();
         }
@@ -59,7 +78,13 @@ impl Timeline {
         let max_age_ms = period_ms - period_ms / 32;
         if timestamp_ms > parent.confirmed_time_ms + max_age_ms {
             let min_time_ms = parent.confirmed_time_ms + parameters.round_interval_ms;
-            let jump_ms = timestamp_ms.saturating_sub(min_time_ms).min(max_age_ms / 2);
+            let mut max_jump_ms = max_age_ms / 2;
+            if version >= 5 && timestamp_ms <= parent.timestamp_ms + max_age_ms {
+                let round_end_ms = parent.timestamp_ms + parameters.round_interval_ms;
+                max_jump_ms =
+                    timestamp_ms.saturating_sub(round_end_ms).max(max_age_ms - max_age_ms / 8);
+            }
+            let jump_ms = timestamp_ms.saturating_sub(min_time_ms).min(max_jump_ms);
             let is_held = height > 1 && jump_ms > compute_threshold_ms(parameters);
             return BTreeMap::from_iter(is_held.then_some((height, jump_ms)));
         }
@@ -105,7 +130,7 @@ impl Timeline {
         }
         if timestamp_ms > round_end_ms + tolerance_ms
             || (is_congested && timestamp_ms < self.grace_end_ms)
-            || timestamp_ms + compute_threshold_ms(parameters) < round_end_ms
+            || timestamp_ms < round_end_ms
         {
             self.grace_end_ms = if version >= 4 { timestamp_ms + 10_000 } else { 0 };
         }

@@ -78,9 +78,21 @@ fn agrees_with_ledger_across_gaps_jumps_and_falls() {
     for height in 1..=1_000 {
         true_time_ms += [5_000, 5_000, 5_000, 8_000, 8_001, 35_000, 35_001][rng.random_range(0..7)];
         let error_ms = [0, 0, 0, 0, 31_000, 200_000][rng.random_range(0..6)];
-        true_time_ms += if height == 500 { 2_000_000 } else { 0 };
-        let timestamp_ms =
-            chain.time.select_next_timestamp_ms(&parameters, true_time_ms + error_ms);
+        true_time_ms += match height {
+            500 => 2_000_000,
+            // Together they exceed the maximum age of keys.
+            600 | 602 | 700 => 800_000,
+            702 => 1_300_000,
+            _ => 0,
+        };
+        let timestamp_ms = chain.time.select_next_timestamp_ms(
+            &parameters,
+            ProtocolVersion::LATEST,
+            true_time_ms + error_ms,
+        );
+        if height % 7 == 0 {
+            chain.attested_time_ms = true_time_ms - 5_000;
+        }
         let draw_count = chain.model.draws.get_records().len() as u64;
         let purchases = (draw_count.saturating_sub(8)..draw_count)
             .map(|id| Operation::BuyTickets { draw: DrawId(id), ticket_count: 1 });

@@ -1,0 +1,24 @@
+# An exit or a join removed the running quorum
+
+A model testing groups stopped two of seven validators while a third waited for its exit. The chain admitted the exit and halted, with five processes running. A bond whose node had never started did the same.
+
+**Cause.** The end of an epoch compared exits with the groups and the minimum of four, and joins with nothing.
+
+**Fix.** From protocol version 5, a change waits unless the resulting set has a [running quorum](../docs/spec/membership.md#the-running-quorum). A joiner shows by heartbeats that it runs, so ordinary joins keep their pace.
+
+Validators that withhold their votes look like crashed ones, and a heartbeat prevents an ejection. These options were compared by reasoning:
+
+| Option | Result |
+| --- | --- |
+| Count a heartbeat as running | A node that cannot vote still sends them, and the exit halts the chain. |
+| Eject after an hour without a vote | One vote in each hour blocks the exit for ever. |
+| Admit the exit after a timeout | In a long outage, the validators that failed last count as running. |
+| **Eject those that were absent at each blocked epoch end of an hour** | Blocking needs nearly a third, so the faulty ones cannot take turns. |
+
+The margin is a hundredth of the set, since 10,000 validators with exactly a quorum would pause at each restart. A margin that keeps the absent share at 30% was rejected, because it lets the tolerated faults stop all exits.
+
+**Tests.** `tests/state/exits.rs` in the membership crate runs versions 4 and 5.
+
+**Cost.** An epoch end with a queued exit or join reads each validator's last vote, up to three times. A node that awaits its join sends a heartbeat in each half epoch. A validator that sends only heartbeats can now be ejected.
+
+**Limit.** A set is fixed an epoch ahead, so an outage that starts in that epoch, or since the last sample, meets the new set.
