@@ -33,4 +33,6 @@ No launch of 10,000 validators has run with the fix.
 
 ## Cost and limits
 
-While lanes are down, a node sends each producer's heartbeat to its 24 mesh peers at most: about 25 kB for each height. An attacker that pauses the public proposers and also each producer before its term starts still keeps the fences out, since no standby term opens before its producer's fence is final: `known_issue_paused_proposers_and_producers_prevent_all_lanes_after_a_restart`.
+While lanes are down, a node sends each producer's heartbeat to its 24 mesh peers at most: about 25 kB for each height.
+
+An attacker that paused the public proposers and also each producer before its term still kept the fences out, since no standby term opened before its producer's fence was final. A node that falls back now takes its own vote in a header's certificate as that proof, from the fifth block on. This needs no new protocol version. It trusts the safety log as the fallback's votes do, so a volume that was rolled back in place could equivocate in a standby term. Scheduled terms still need the fence, because a node publishes in them unconditionally, also while it catches up. The test is `standby_lanes_start_after_a_restart_while_proposers_and_producers_are_paused`.

@@ -15,6 +15,9 @@ use dervanta_types::{Block, Height, ValidatorId, ValidatorOperation};
 
 use crate::SafetyState;
 
+/// The scheduled lanes normally start within this many heights, and need no standby term.
+const LANE_START_HEIGHT_COUNT: u64 = 3;
+
 pub(crate) struct Fence {
     nonce: [u8; 16],
     is_final: bool,
@@ -98,6 +101,17 @@ impl Fence {
         if !(self.is_falling_back && self.voted_heights.is_some_and(|range| range.0 < height)) {
             self.claim_time.get_or_insert(now);
         }
+    }
+
+    /// Returns whether a block that holds the node's vote of `height` can replace the fence for
+    /// standby terms. If the log is current, which the fallback assumes, that vote is of this run.
+    pub fn is_vote_after_start(&self, height: Height) -> bool {
+        let is_overdue =
+            |(first, _): (Height, Height)| first.0 + LANE_START_HEIGHT_COUNT <= height.0;
+        !self.is_final
+            && self.is_falling_back
+            && height > self.loaded_height
+            && self.voted_heights.is_some_and(is_overdue)
     }
 
     /// Returns whether the node's own vote or proposal at `height` proves that its log is old.

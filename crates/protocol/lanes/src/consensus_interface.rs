@@ -56,6 +56,9 @@ pub enum LaneRequest {
     /// The restart fence is final at this height. The node produces only in terms that start at or
     /// after it.
     SetFenceHeight(Height),
+    /// The safety log shows that the block of this height was built after the start. The node may
+    /// open standby terms from then on, without a final fence.
+    SetStandbyHeight(Height),
     /// Replaces the peers through which a node outside the validator set follows the chain.
     SetSources(Vec<ValidatorId>),
 }

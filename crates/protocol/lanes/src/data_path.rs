@@ -216,6 +216,7 @@ impl DataPath {
                 mempool.set_proposers(env, height, proposers);
             }
             LaneRequest::SetFenceHeight(height) => mempool.set_fence_height(env, height),
+            LaneRequest::SetStandbyHeight(height) => mempool.set_standby_height(height),
             LaneRequest::SetSources(sources) => env.sources = sources,
         }
     }

@@ -292,7 +292,7 @@ impl Replica {
             Finding::LogIsOld => {
                 self.handle_missing_record(SafetyRecord::Signed(self.round.height))
             }
-            Finding::Nothing => {}
+            Finding::Nothing => self.permit_standby_terms(&block.header),
         }
         let certificate = self.get_height_safety().commit_certificate.clone();
         let certificate = certificate.expect("only a decided block is executed");

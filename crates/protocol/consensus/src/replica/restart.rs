@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use dervanta_lanes::LaneRequest;
 use dervanta_types::{
-    Entry, ProtocolVersion, TransactionId, VALIDATOR_TRANSACTION_NAMESPACE, ValidatorOperation,
-    ValidatorTransaction, ValidatorTransactionBody,
+    Entry, Header, ProtocolVersion, TransactionId, VALIDATOR_TRANSACTION_NAMESPACE,
+    ValidatorOperation, ValidatorTransaction, ValidatorTransactionBody,
 };
 
 use super::Replica;
@@ -51,6 +51,22 @@ impl Replica {
         };
         if !self.fence.is_final() && signed_height > self.safety.get_signed_height() {
             self.handle_missing_record(SafetyRecord::Signed(signed_height));
+        }
+    }
+
+    /// Lets the node open standby terms from the final `header` on, if that holds a vote of this run.
+    /// They then carry the fences while the scheduled producers and the public proposers are silent.
+    pub(super) fn permit_standby_terms(&mut self, header: &Header) {
+        let Some(certificate) = &header.parent_certificate else { return };
+        let (validators, local_id) = (&self.round.context.parent_validators, self.env.local_id);
+        if self.fence.is_vote_after_start(certificate.vote.height)
+            && !self.safety.is_incomplete()
+            && !self.safety.is_recovered()
+            && validators
+                .get_position(local_id)
+                .is_some_and(|position| certificate.signers.contains(position))
+        {
+            self.env.send_lane_request(LaneRequest::SetStandbyHeight(header.height));
         }
     }
 

@@ -103,6 +103,11 @@ impl Mempool {
     pub fn set_fence_height(&mut self, env: &Environment, height: Height) {
         self.coverage.activity.restart_timeouts(env);
         self.producer.fence_height = Some(height);
+        self.set_standby_height(height);
+    }
+
+    pub fn set_standby_height(&mut self, height: Height) {
+        self.producer.standby_height.get_or_insert(height);
     }
 
     /// Returns the evidence on which the node would open a standby term now, if it may open one.
@@ -112,10 +117,10 @@ impl Mempool {
             .filter(|_| self.may_open_standby_term(env))
     }
 
-    /// Returns whether the restart fence is final, and the node has no active scheduled term.
+    /// Returns whether no earlier run can have opened the term, and the node has no active scheduled term.
     fn may_open_standby_term(&self, env: &Environment) -> bool {
         let mut terms = env.tip.schedule.get_scheduled_terms().iter();
-        self.producer.fence_height.is_some_and(|height| height <= env.tip.height)
+        self.producer.standby_height.is_some_and(|height| height <= env.tip.height)
             && !terms
                 .any(|term| term.producer == env.tip.local_id && term.is_active(env.tip.height))
     }

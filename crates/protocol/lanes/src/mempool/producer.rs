@@ -215,6 +215,8 @@ pub(super) struct Producer {
     /// Height of the block that holds the restart fence. That block was built after the start, so
     /// no earlier run can have published in a term that starts at or after it.
     pub fence_height: Option<Height>,
+    /// The same for standby terms, for which the safety log can show an earlier such block.
+    pub standby_height: Option<Height>,
     lanes: BTreeMap<TermId, Lane>,
 }
 
@@ -253,8 +255,10 @@ impl Producer {
     /// Returns the terms in which this run of the node may publish.
     fn iter_terms(&self, env: &Environment) -> impl Iterator<Item = Term> {
         env.tip.schedule.get_terms().iter().copied().filter(|term| {
+            let min_height =
+                if term.id.is_standby() { self.standby_height } else { self.fence_height };
             term.producer == env.tip.local_id
-                && self.fence_height.is_some_and(|height| height <= term.id.start_height)
+                && min_height.is_some_and(|height| height <= term.id.start_height)
                 && (!term.id.is_standby()
                     || env.has_recent_ticket(term.id, STANDBY_DELAY_COUNT * env.limits.delay))
         })

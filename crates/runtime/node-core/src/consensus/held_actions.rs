@@ -65,7 +65,10 @@ fn needs_durable_log(action: &Action, local_id: ValidatorId) -> bool {
     match action {
         Action::Send { message, .. } => !is_independent_of_log(message, local_id),
         Action::Lane(
-            LaneRequest::Submit(_) | LaneRequest::Withdraw(_) | LaneRequest::SetFenceHeight(_),
+            LaneRequest::Submit(_)
+            | LaneRequest::Withdraw(_)
+            | LaneRequest::SetFenceHeight(_)
+            | LaneRequest::SetStandbyHeight(_),
         )
         | Action::Execute(_) => true,
         Action::Lane(

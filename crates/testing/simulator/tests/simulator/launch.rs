@@ -101,10 +101,9 @@ fn restart_of_every_validator_starts_the_lanes_within_three_blocks() -> TestResu
     Ok(())
 }
 
-/// A standby term needs a final fence, and only the producers' fences reach the private ranks.
+/// Only the producers' fences reach the private ranks, so a standby term must open without one.
 #[test]
-#[should_panic(expected = "known issue: no lane starts")]
-fn known_issue_paused_proposers_and_producers_prevent_all_lanes_after_a_restart() {
+fn standby_lanes_start_after_a_restart_while_proposers_and_producers_are_paused() {
     const BLOCK_COUNT: usize = 10;
     let mut simulation =
         create_restarted_network(&SimulationConfig::new(0, VALIDATOR_COUNT)).unwrap();
@@ -125,7 +124,7 @@ fn known_issue_paused_proposers_and_producers_prevent_all_lanes_after_a_restart(
         // The first block may have been prepared before the restart.
         height > first_height && !header.lanes.is_empty()
     });
-    assert!(has_lane, "known issue: no lane starts within {BLOCK_COUNT} blocks");
+    assert!(has_lane, "no lane starts within {BLOCK_COUNT} blocks");
 }
 
 #[test]
