@@ -56,8 +56,9 @@ async fn accepted_purchase_counts_after_a_quorum_was_paused_across_the_close() {
     (1..4).for_each(|index| network.devnet.resume_node(index).unwrap());
 
     let fetch_state = async || client.get_state().await.map(|state| state.value);
+    // The processes attest the pause, so only the time that their attestations take stays held.
     wait_for_value(fetch_state, |state| {
-        state.get_statement().timestamp_ms > state.get_confirmed_time_ms() + 30_000
+        state.get_statement().timestamp_ms > state.get_confirmed_time_ms()
     })
     .await;
     // Node 0 restarts from a snapshot that holds the jump.
