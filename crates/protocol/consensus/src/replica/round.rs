@@ -8,8 +8,8 @@ use dervanta_crypto::{BlsSignature, Hash};
 use dervanta_lanes::LaneRequest;
 use dervanta_overlay::Retry;
 use dervanta_types::{
-    Batch, Block, BlockId, Certificate, Header, Height, ProtocolVersion, ValidatorId, Vote, VoteKind,
-    compute_randomness,
+    Batch, Block, BlockId, Certificate, Header, Height, ProtocolVersion, ValidatorId, Vote,
+    VoteKind, compute_randomness,
 };
 
 use crate::aggregator::Aggregator;

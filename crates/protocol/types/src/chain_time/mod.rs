@@ -287,7 +287,8 @@ impl ChainTime {
         }
         deferrals.confirm_jumps(timestamp_ms.saturating_sub(attested_time_ms));
 
-        let is_gap = excess_ms > parameters.get_close_tolerance_ms() || shortfall_ms > 0;
+        let is_gap = excess_ms > parameters.get_close_tolerance_ms()
+            || shortfall_ms > parameters.get_fall_threshold_ms(version);
         let parent_period = deferrals.grace_period.take().unwrap_or_default();
         let max_end_ms = timestamp_ms.saturating_add(CLOSING_GRACE_MS);
         // The backlog of a pause can take longer than one grace period to drain.

@@ -130,7 +130,7 @@ impl Timeline {
         }
         if timestamp_ms > round_end_ms + tolerance_ms
             || (is_congested && timestamp_ms < self.grace_end_ms)
-            || timestamp_ms < round_end_ms
+            || timestamp_ms + compute_fall_threshold_ms(parameters, version) < round_end_ms
         {
             self.grace_end_ms = if version >= 4 { timestamp_ms + 10_000 } else { 0 };
         }
@@ -153,4 +153,11 @@ pub(super) fn compute_tolerance_ms(parameters: &Parameters) -> u64 {
 fn compute_threshold_ms(parameters: &Parameters) -> u64 {
     let delays_ms = 30 * parameters.network_delay_ms;
     (delays_ms + delays_ms.max(parameters.round_interval_ms)).max(30_000)
+}
+
+fn compute_fall_threshold_ms(parameters: &Parameters, version: u32) -> u64 {
+    match version {
+        ..=4 => compute_threshold_ms(parameters),
+        5.. => parameters.round_interval_ms + 8 * parameters.network_delay_ms,
+    }
 }
