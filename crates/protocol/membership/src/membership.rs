@@ -483,7 +483,7 @@ impl Membership {
 
 impl Serialize for Membership {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let State { extension, version_5_extension, .. } = &self.state;
+        let State { extension, version_5_extension, .. } = &*self.state;
         if self.state.has_version_5_extension() {
             (&self.state, extension, version_5_extension).serialize(serializer)
         } else if self.state.has_extension() {

@@ -342,7 +342,7 @@ impl EncodedSize for StateExtension {
     }
 }
 
-/// It includes the extension, as the encoding of a [`Membership`](crate::Membership) does.
+/// It includes the extensions, as the encoding of a [`Membership`](crate::Membership) does.
 impl EncodedSize for State {
     fn count_encoded_bytes(&self) -> usize {
         let Self {
@@ -361,6 +361,7 @@ impl EncodedSize for State {
             lanes,
             upgrade,
             extension,
+            version_5_extension,
         } = self;
         let heights = (height, version_height, version_2_height);
         get_encoded_size(&(parameters, heights, bond_lock, churn, schedule, lanes, upgrade))
@@ -370,5 +371,6 @@ impl EncodedSize for State {
             + groups.count_encoded_bytes()
             + key_setups.count_encoded_bytes()
             + if self.has_extension() { extension.count_encoded_bytes() } else { 0 }
+            + if self.has_version_5_extension() { get_encoded_size(version_5_extension) } else { 0 }
     }
 }
