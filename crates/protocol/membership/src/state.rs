@@ -205,8 +205,9 @@ impl State {
         self.get_version().rewards_participation()
     }
 
+    /// Only a block sets those fields, so a genesis has the format of version 4.
     pub fn has_version_5_extension(&self) -> bool {
-        self.get_version() >= ProtocolVersion::V5
+        self.height > Height(0) && self.get_version() >= ProtocolVersion::V5
     }
 
     pub fn find_key_setup_index(&self, group_id: GroupId) -> Option<usize> {
