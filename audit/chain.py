@@ -201,7 +201,9 @@ class Chain:
         require_equal("the confirmed time", certified_time_ms, time.confirmed_time_ms)
         if header["version"] >= 5 and header["parent_certificate"]:
             signer_count = int(header["parent_certificate"]["signers"] or "0", 16).bit_count()
-            self._attestations.record_block(b"".join(batch.entries for batch in batches), signer_count)
+            self._attestations.record_block(
+                b"".join(batch.entries for batch in batches), signer_count
+            )
         description = f"block {header['height']} has {time} after {parent}"
         require_true(
             rules.is_timestamp_valid(parent, time),

@@ -54,7 +54,9 @@ class Attestations:
         # The set of the block can have one validator fewer than that of its parent's certificate.
         required_count = max(1, (signer_count + 1) // 3)
         if len(self._times_ms) >= required_count:
-            self.max_time_ms = max(self.max_time_ms, sorted(self._times_ms.values())[-required_count])
+            self.max_time_ms = max(
+                self.max_time_ms, sorted(self._times_ms.values())[-required_count]
+            )
 
 
 class TimeRules:

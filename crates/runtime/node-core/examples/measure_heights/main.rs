@@ -86,7 +86,11 @@ impl Benchmark {
             version: state.get_next_version(),
             height,
             parent_id: tip.block_id,
-            timestamp_ms: tip.time.select_next_timestamp_ms(state.get_parameters(), timestamp_ms),
+            timestamp_ms: tip.time.select_next_timestamp_ms(
+                state.get_parameters(),
+                ProtocolVersion::LATEST,
+                timestamp_ms,
+            ),
             proposer,
             beacon,
             parent_certificate,
