@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dervanta_lanes::LaneRequest;
 use dervanta_types::{
-    Entry, Header, ProtocolVersion, TransactionId, VALIDATOR_TRANSACTION_NAMESPACE,
+    Entry, Header, Height, ProtocolVersion, TransactionId, VALIDATOR_TRANSACTION_NAMESPACE,
     ValidatorOperation, ValidatorTransaction, ValidatorTransactionBody,
 };
 
@@ -83,6 +83,10 @@ impl Replica {
     /// Attests the time, if the ledger holds a pause that this node has measured.
     pub(super) fn attest_time(&mut self) {
         let (context, now) = (&self.round.context, self.env.clock.get_time());
+        // The timestamp of a genesis can be in the future, so it is no lower bound.
+        if context.parent.statement.height == Height(0) {
+            return;
+        }
         let time_ms =
             self.time_witness.record_block(&context.parameters, &context.parent.time, now);
         if let Some(time_ms) = time_ms
