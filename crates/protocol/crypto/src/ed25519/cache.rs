@@ -1,5 +1,5 @@
 //! The signatures that were recently found valid. Retries put copies of a transaction into several
-//! lanes, and a producer checks an entry before it verifies its own batch.
+//! lanes, and a relay checks an entry before a batch brings it again.
 
 use foldhash::{HashSet, HashSetExt};
 use parking_lot::Mutex;
