@@ -21,3 +21,9 @@ The release `ff5317c1` wrote each chain, with rounds of 700 ms on a busy machine
 | The market's, membership's and time's | 10 validators | The audit, over 73,545 requests and 108 restarts | Two lists of grants and one of tickets differed from its model, again only at nodes of the old release. |
 
 845 tests of the released TypeScript SDK passed against devnets of version 5, as did a dozen commands of the released command line. Its `history verify` stopped at the activation height, with a message that names the version.
+
+A last run paused the chain for 38 s three heights before the activation, and again after it, with only new nodes. The audit passed. Attestations reduced the held time to 1.4 s in the second block of version 5.
+
+## A test that read the wrong draw
+
+With the new state roots, the simulator's `nodes_that_are_cut_off_from_a_quorum_refuse_purchases` found 0 tickets instead of 5. The first guess was a late delivery, but a trace showed all five in the next block. The random transaction that ends the scenario had created another draw, and the test read the newest one. Its helper now selects the draw that the test created. The seed, the timing and the assertions are unchanged.

@@ -24,8 +24,12 @@ pub fn create_draw(simulation: &mut Simulation, duration_ms: u64) -> TestResult<
     Ok(close_time_ms)
 }
 
+/// Returns the newest draw of [`create_draw`]. The random transaction with which a simulation tests
+/// its recovery can create a later one, which has a name.
 pub fn get_newest_draw_id(simulation: &Simulation) -> DrawId {
-    simulation.get_state().ledger.iter_draw_ids().last().unwrap()
+    let ledger = &simulation.get_state().ledger;
+    let is_unnamed = |&id: &DrawId| ledger.get_draw(id).unwrap().terms.name.is_empty();
+    ledger.iter_draw_ids().filter(is_unnamed).last().unwrap()
 }
 
 pub fn build_purchase(simulation: &Simulation) -> Operation {
