@@ -24,6 +24,8 @@ The release `ff5317c1` wrote each chain, with rounds of 700 ms on a busy machine
 
 A last run paused the chain for 38 s three heights before the activation, and again after it, with only new nodes. The audit passed. Attestations reduced the held time to 1.4 s in the second block of version 5.
 
+Four validators of version 3 were also split between the two releases, in all three ratios. Old nodes banned a new one for its proposal. Three nodes of one release continued with its version, and two of each paused. Once all had the new release, each chain ran with all four voting.
+
 ## A test that read the wrong draw
 
 With the new state roots, the simulator's `nodes_that_are_cut_off_from_a_quorum_refuse_purchases` found 0 tickets instead of 5. The first guess was a late delivery, but a trace showed all five in the next block. The random transaction that ends the scenario had created another draw, and the test read the newest one. Its helper now selects the draw that the test created. The seed, the timing and the assertions are unchanged.
