@@ -11,3 +11,5 @@ A model testing large data burned a random 99% of 8 million items. `state_bytes`
 **Cost.** An update of a sparse node makes up to five allocations instead of reusing a node.
 
 **Open.** `state_bytes` still omits the nodes, so a lone survivor pays for about a tenth of its memory: `known_issue_state_bytes_omit_the_tree_nodes_of_sparse_items`.
+
+Version 5 leaves that open, and no code was tried. The rule would count each range of 256 assigned IDs with a live item as at least 14 items. Its activation would scan all items within one block, a snapshot's reader would need the version, and draws, offers and grants would need the same. The fee is already paid: whoever leaves one survivor in a range has bought 8,192 bytes for it. Only the bound of `max_state_bytes` on the memory is too low.

@@ -388,6 +388,28 @@ test('a confirmation protects each of two tied prizes', async () => {
   await expectText(getConfirmation(player), /Somebody has won a top prize.* Cancel$/);
 });
 
+test('the history of a creator has the prizes that a closed table returns', async () => {
+  const [player, { index: table }] = await Promise.all([
+    createPlayer(site),
+    createRecord(site.devnet, 41, {
+      type: 'create_table',
+      name: 'Unsold',
+      kind: 'series',
+      asset: 0,
+      price: 10n,
+      outcomes: [{ weight: 3, prize: { type: 'amount', asset: 0, amount: 4n } }],
+    }),
+  ]);
+  await applyOperations(site.devnet, 41, [{ type: 'close_table', table }]);
+  // The block after the closure returns the prizes, and an open list does not follow the chain.
+  const readHistory = async () => {
+    await player.page.goto('/address/41?list=history');
+    await player.page.locator('a[href^="/tx/"]').first().waitFor();
+    return player.page.getByRole('main').innerText();
+  };
+  await expect.poll(readHistory, { timeout: 60_000 }).toMatch(/Got\s+12\scoins\s+back from/);
+});
+
 test('each play of a series follows the last without a warning or a failure', async () => {
   const [player, { index }] = await Promise.all([
     createPlayer(site),

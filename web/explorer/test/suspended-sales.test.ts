@@ -5,7 +5,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, onTestFinished, test } from 'vitest';
 
 import { PHONE, registerSite } from './support/browser.js';
-import { createRecord, defineDraw } from './support/ledger.js';
+import { applyOperations, createRecord, defineDraw } from './support/ledger.js';
 import { createPlayer } from './support/player.js';
 
 /** It exceeds the 30 s from which the chain holds a jump of its time. */
@@ -14,10 +14,13 @@ const HOUR_MS = 3_600_000;
 
 const site = registerSite();
 
-test('a pause that passes the close time ends the offer of tickets', async () => {
+test('a pause that passes the close time ends the offer of tickets, and suspends a listing', async () => {
   const player = await createPlayer(site, PHONE);
   player.allowsFailedRequests = true;
   const closeTimeMs = BigInt(Date.now() + HOUR_MS);
+  await applyOperations(site.devnet, 40, [
+    { type: 'list_item', item: 40, asset: 0, price: 7n, expiryTimeMs: Number(closeTimeMs) },
+  ]);
   const { index } = await createRecord(site.devnet, 0, defineDraw({ closeTimeMs }));
   await player.page.goto(`/draw/${index}`);
   await player.expectSection('Buy tickets', 'Number of tickets');
@@ -37,7 +40,10 @@ test('a pause that passes the close time ends the offer of tickets', async () =>
 
   await player.overrideConfig({ endpoints: site.devnet.endpoints.slice(0, 1) });
   await player.page.addInitScript(advanceClock, HOUR_MS);
-  await player.page.reload();
+  await player.page.goto('/item/40');
+  await player.expectSection('Ownership', 'past its expiry, but applies again');
+  expect(await player.getSection('Buy this item').count()).toBe(0);
+  await player.page.goto(`/draw/${index}`);
   await player.expectContent('The close time has passed');
   expect(await player.getSection('Buy tickets').count()).toBe(0);
 
