@@ -50,7 +50,7 @@ A model with heights of 720 ± 45 ms, and 70 to 230 ms from a producer to the pr
 | 250 ms, but 125 from 300 to 100 ms before the proposal | 3.7 | 8 / 10 |
 | 300 ms, but 125 from 300 to 120 ms before it | 3.1 | 12 / 13 |
 
-In the lanes' simulated network, 104 nodes finalize 545 batches where 100 nodes finalize 902. The mean latency rises by 22 ms, and the p99 by 7 ms. With 5 s rounds the counts are 418 and 459. `tests/data_path/large_sets.rs` has those runs.
+In the lanes' simulated network, 104 nodes finalize 551 batches where 100 nodes finalize 902. The mean latency rises by 18 ms, and the p99 is unchanged. With 5 s rounds the counts are 415 and 459, and the mean rises by 28 ms. `tests/data_path/large_sets.rs` has those runs.
 
 Eight nodes of `ff5317c1` ran beside eight with these rules for 30 s at 1,500 tx/s, and every transaction got a receipt.
 
@@ -58,7 +58,7 @@ Eight nodes of `ff5317c1` ran beside eight with these rules for 30 s at 1,500 tx
 
 An entry reaches a batch up to 175 ms later, so with short rounds its entry node waits 150 ms longer before a retry. A validator without entries can notice silent lanes `D / 5` later. A producer whose clock is wrong misses the time before the proposal, and its lane then adds about 80 ms.
 
-Among 104 simulated nodes the p99 to the seal is 1.3 s with 30% silent, and 2.7 s with paused producers. Liars among real processes, processors without AVX-512, 30,000 tx/s and reads were not measured. A lane with over 70 kB a second publishes as before.
+Among 104 simulated nodes the p99 to the seal is 1.2 s with 30% silent, and 3.4 s with paused producers. Neither was compared with the earlier rules. Liars among real processes, processors without AVX-512, 30,000 tx/s and reads were not measured. A lane with over 70 kB a second publishes as before.
 
 ## What failed
 
