@@ -11,7 +11,7 @@ A model testing the explorer paid in full after a top prize had gone. Every item
 | A mask or a list of outcomes | A new encoding, which released nodes and clients cannot decode |
 | Omit the amounts that a larger one exceeds, as clients do | A smaller amount would enter the sum when the larger is won, and hide that loss. |
 
-Clients could not see a chain's version, so the summary has a root of kind 3 that states it. On version 4, the SDKs sign the old form, and the command line and the explorer name what that leaves out.
+Clients could not see a chain's version, so the summary has a root of kind 3 that states it. On version 4, the SDKs sign the old form, and the command line and the explorer name what that leaves out. My first version of that changed the hash of the request, so a repeated ordered list would have differed from its own log. The hash now omits `min_stock`.
 
 **Tests.** `bound_over_ties_fails_once_any_of_them_is_won`, `purchase_protects_all_tied_top_prizes`, `play_among_tied_prizes_applies_in_both_versions`.
 

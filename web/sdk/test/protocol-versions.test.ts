@@ -13,6 +13,7 @@ import {
   type PrizeTable,
   type TransactionBody,
 } from '../src/index.js';
+import { computeRequestDigest } from '../src/transaction/channel-log.js';
 import { quoteBody } from '../src/transaction/fees.js';
 
 const [CONFIRMED_TIME_MS, TIMESTAMP_MS, ROUND_INTERVAL_MS] = [10_000, 90_000, 1000];
@@ -113,6 +114,14 @@ test('version 4 gets a bound over the first tied prize, unless the stock has fal
   expect(await adaptStock(4, [2, 3])).toMatchObject({ minStock: { outcomeIndex: 0, count: 2 } });
   expect(await adaptStock(4, [3, 3])).toMatchObject({ minStock: { outcomeIndex: 128, count: 6 } });
   await expect(adaptStock(4, [2, 3], 1)).rejects.toThrow('findTopPrizeStock(table, 4)');
+});
+
+test('a play remains the same entry of an ordered list with the bound of version 4', () => {
+  const play = { ...buildPlay(0, TABLE, 0), asset: 0 };
+  const [digest, ...others] = [{}, { minStock: { outcomeIndex: 0, count: 2 } }, { count: 2 }].map(
+    (change) => computeRequestDigest(createBody({ ...play, ...change })),
+  );
+  expect(others.map((other) => other === digest)).toEqual([true, false]);
 });
 
 test('item prizes have a surcharge, which leaves the maximum fee of a salted call unchanged', () => {

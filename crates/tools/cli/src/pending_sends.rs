@@ -125,7 +125,6 @@ fn format_prefix(body: &TransactionBody) -> Option<String> {
             terms.close_time_ms = 0;
         }
         Operation::Market(operation) => match &mut **operation {
-            MarketOperation::Play(request) => request.min_stock = None,
             MarketOperation::CreateOffer(terms) => terms.expiry_time_ms = 0,
             MarketOperation::CreateGrant { terms, .. } => terms.expiry_time_ms = 0,
             _ => {}

@@ -49,9 +49,12 @@ export function computeRequestDigest(body: TransactionBody): string {
   const text = findExtension(body, 'group')
     ? `group ${body.salt}`
     : `${body.sender} ${describeBody(body).memo ?? ''}`;
+  // A client adapts this bound to the chain's version before it signs.
+  const operation =
+    body.operation.type === 'play' ? { ...body.operation, minStock: null } : body.operation;
   const digest = hashParts(
     'dervanta/request',
-    encodeValue(OPERATION, body.operation),
+    encodeValue(OPERATION, operation),
     utf8ToBytes(text),
   );
   return digest.slice(0, DIGEST_LENGTH);

@@ -16,10 +16,15 @@ const NUMBERS_PER_FILE: u64 = 4096;
 /// Returns a hash of the operations of `body`, their signers and its memo. It is the same whenever
 /// one request is signed again.
 pub fn compute_request_hash(body: &TransactionBody) -> Hash {
-    let steps = Vec::from_iter(
-        iter_steps(body)
-            .map(|step| (body.get_signer(step.signer_index), step.operation, step.reference_mask)),
-    );
+    let steps = Vec::from_iter(iter_steps(body).map(|mut step| {
+        // A client adapts this bound to the chain's version before it signs.
+        if let Operation::Market(operation) = &mut step.operation
+            && let MarketOperation::Play(request) = &mut **operation
+        {
+            request.min_stock = None;
+        }
+        (body.get_signer(step.signer_index), step.operation, step.reference_mask)
+    }));
     let memo = body.extensions.iter().find_map(|extension| match extension {
         TransactionExtension::Memo(memo) => Some(memo),
         _ => None,

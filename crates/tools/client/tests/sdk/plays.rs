@@ -1,7 +1,8 @@
 //! What a purchase of plays signs, and what a client knows about a table's reservations.
 
 use dervanta_client::{
-    Client, create_play_request, find_top_prize, list_tied_prizes, require_top_prizes,
+    Client, compute_request_hash, create_play_request, find_top_prize, list_tied_prizes,
+    require_top_prizes,
 };
 use dervanta_ledger_fixture::market::*;
 use dervanta_types::*;
@@ -182,7 +183,12 @@ async fn play_among_tied_prizes_applies_in_both_versions() {
         };
         let min_stock = Some(MinStock { outcome_index, count });
         let expected = MarketOperation::Play(PlayRequest { min_stock, ..request });
-        assert_eq!(sign_play(request).await.operation, expected.into());
+        let body = sign_play(request).await;
+        assert_eq!(body.operation, expected.into());
+        // A repeated ordered list compares its entries with what was signed.
+        let entry =
+            TransactionBody { operation: MarketOperation::Play(request).into(), ..body.clone() };
+        assert_eq!(compute_request_hash(&body), compute_request_hash(&entry));
 
         // The player has seen one prize more than the table has.
         let min_stock = request.min_stock.map(|stock| MinStock { count: 7, ..stock });
