@@ -608,3 +608,20 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [statement-beside-a-slow-node](statement-beside-a-slow-node.md): A statement waited for a slow node while a correct one was available.
 - [steady-purchases-in-a-queue](steady-purchases-in-a-queue.md): A bound on concurrent calls made steady purchases miss their draw.
 - [tests-on-two-cores](tests-on-two-cores.md): The tests did not finish on two cores.
+- [activation-of-version-5](activation-of-version-5.md): Activating protocol version 5.
+- [attested-pauses](attested-pauses.md): A pause of an hour delayed draws by another hour.
+- [block-list-at-a-later-operation](block-list-at-a-later-operation.md): A block's list failed at an operation of a later release.
+- [changes-of-the-set-in-an-outage](changes-of-the-set-in-an-outage.md): An exit or a join removed the running quorum.
+- [cost-of-a-height](cost-of-a-height.md): What a height costs one validator.
+- [cost-of-a-transaction](cost-of-a-transaction.md): The cost of a transaction.
+- [cost-of-messages](cost-of-messages.md): What a validator spends on messages and wake-ups.
+- [exits-that-took-several-key-setups](exits-that-took-several-key-setups.md): An exit took two or three key setups.
+- [expired-records-revived](expired-records-revived.md): Expired listings, offers and grants applied again.
+- [grant-ids](grant-ids.md): Grant IDs ran out.
+- [pauses-in-a-row](pauses-in-a-row.md): Two pauses of four days needed the operators.
+- [profile-at-960-validators](profile-at-960-validators.md): A profile at 960 validators.
+- [reserving-series](reserving-series.md): A precheck missed reserved editions without an index.
+- [tied-top-prizes](tied-top-prizes.md): A play protected only one of tied top prizes.
+- [time-tables-in-the-report](time-tables-in-the-report.md): The testnet report shows where the time goes.
+- [version-3-signatures](version-3-signatures.md): A transfer that was signed under version 3 took a repurchased item.
+- [where-the-time-goes-after-the-speed-work](where-the-time-goes-after-the-speed-work.md): Where the time goes at 10,000 validators, after the speed work.
