@@ -78,17 +78,41 @@ impl AdmissionLimit {
             );
         // The excess of a burst will wait in the heavy class. Charged to the light one, it would
         // leave that free again at the next update.
-        if class < LIGHT_CLASS_COUNT {
-            let total_bytes = self.light_sender_bytes.entry(sender_index).or_default();
-            if std::mem::replace(total_bytes, *total_bytes + weight) >= MAX_LIGHT_BYTES {
-                class += LIGHT_CLASS_COUNT;
-            }
+        let is_light = class < LIGHT_CLASS_COUNT;
+        if is_light && self.light_sender_bytes.get(&sender_index) >= Some(&MAX_LIGHT_BYTES) {
+            class += LIGHT_CLASS_COUNT;
         }
-        charge_bytes(&mut self.free_bytes[class]) || has_sender_bytes
+        let is_accepted = charge_bytes(&mut self.free_bytes[class]) || has_sender_bytes;
+        // Refused bytes make no sender heavy, so they must not open the heavy class to it either.
+        if is_light && is_accepted {
+            *self.light_sender_bytes.entry(sender_index).or_default() += weight;
+        }
+        is_accepted
     }
 }
 
 pub(crate) fn get_class(heavy_senders: &HeavySenders, sender_index: u64, weight: usize) -> usize {
     LIGHT_CLASS_COUNT * usize::from(heavy_senders.contains_key(&sender_index))
         + usize::from(weight as u64 > SPACE_UNIT_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use dervanta_crypto::Ed25519Signature;
+    use dervanta_types::{AccountId, Amount, Height, Operation, TransactionBody};
+
+    use super::*;
+
+    #[test]
+    fn refused_transactions_of_a_light_sender_do_not_open_the_heavy_class() {
+        let operation = Operation::MintItem { name: "x".repeat(2000) };
+        let body = TransactionBody::new(AccountId(1), Height(1), 0, Amount(1), operation);
+        let transaction = Transaction::new(body, Ed25519Signature([0; 64]));
+        for (light_bytes, expected_count) in [(0, 0), (MAX_LIGHT_BYTES, 10)] {
+            let free_bytes = [0, light_bytes, 0, usize::MAX];
+            let mut limit = AdmissionLimit { free_bytes, ..AdmissionLimit::default() };
+            let count = (0..10).filter(|_| limit.charge_transaction(&transaction)).count();
+            assert_eq!(count, expected_count, "light_bytes={light_bytes}");
+        }
+    }
 }

@@ -30,6 +30,9 @@ const PERIOD_DELAY_COUNT: u32 = 8;
 /// The share of the lanes' capacity from which light senders wait at the producers. A flood of the
 /// other size leaves them a half.
 const MIN_CROWDED_SHARE: f64 = 0.4;
+/// A full backlog prolongs the crowding for this many periods, the longest that an entry counts in
+/// it. A few accounts can keep it full, but cannot fill the lanes again.
+const MAX_CROWDING_PERIOD_COUNT: u32 = 3;
 /// A backlog of more windows than this is limited even if the lanes are not full. A node forwards
 /// that much in one round.
 const MAX_UNLIMITED_WINDOW_COUNT: usize = 2;
@@ -53,6 +56,10 @@ struct LaneUsage {
     /// The fraction of the time in which the lanes were full.
     saturation: f64,
     update_time: Duration,
+    /// For each light class, when it last filled the lanes.
+    filling_times: [Option<Duration>; LIGHT_CLASS_COUNT],
+    /// For each light class, the time until which it counts as crowded.
+    crowding_end_times: [Duration; LIGHT_CLASS_COUNT],
 }
 
 impl LaneUsage {
@@ -62,12 +69,27 @@ impl LaneUsage {
         self.light_bytes = self.light_bytes.map(|weight| weight * (1.0 - decay));
         self.total_bytes *= 1.0 - decay;
         self.saturation += decay * (f64::from(is_saturated) - self.saturation);
+        // Short bursts fill the lanes with few bytes, so the light share alone is no evidence.
+        for (weight, time) in self.light_bytes.iter().zip(&mut self.filling_times) {
+            if weight * self.saturation > MIN_CROWDED_SHARE * self.total_bytes {
+                *time = Some(env.get_time());
+            }
+        }
     }
 
-    /// Short bursts fill the lanes with few bytes, so the light share alone is no evidence.
-    fn find_crowded_classes(&self) -> [bool; LIGHT_CLASS_COUNT] {
-        let min_bytes = MIN_CROWDED_SHARE * self.total_bytes;
-        self.light_bytes.map(|weight| weight * self.saturation > min_bytes)
+    /// Returns whether the light `class` has filled the lanes within a period, or has done so
+    /// recently and was `is_full` at this node within a period.
+    ///
+    /// In an overload, a node can see too few full lanes for seconds. The allowances have no common
+    /// bound, so a node that restored them then would admit every client that the others refuse.
+    fn update_crowding(&mut self, env: &Environment, class: usize, is_full: bool) -> bool {
+        let (now, period) = (env.get_time(), get_period(env));
+        if let Some(time) = self.filling_times[class] {
+            let is_prolonged = is_full && now < time + MAX_CROWDING_PERIOD_COUNT * period;
+            let end_time = &mut self.crowding_end_times[class];
+            *end_time = (*end_time).max(if is_prolonged { now } else { time } + period);
+        }
+        now < self.crowding_end_times[class]
     }
 }
 
@@ -221,8 +243,12 @@ impl Backlog {
             waiting_bytes[get_class(&self.heavy_senders, sender_index, weight)] += weight;
         }
         let max_bytes = served_bytes.map(|bytes| min_bytes + (factor * bytes as f64) as usize);
-        let free_bytes =
+        let free_bytes: [_; CLASS_COUNT] =
             std::array::from_fn(|class| max_bytes[class].saturating_sub(waiting_bytes[class]));
+        let crowded_classes: [_; LIGHT_CLASS_COUNT] = std::array::from_fn(|class| {
+            self.usage.update_crowding(env, class, free_bytes[class] == 0)
+        });
+        self.limit_end = self.limit_end.max(self.usage.crowding_end_times.into_iter().max());
         let retry_share = match env.capacity.has_room(&env.limits, env.get_execution_age()) {
             false => 0.0,
             true if is_saturated => SATURATED_RETRY_SHARE,
@@ -244,7 +270,7 @@ impl Backlog {
             heavy_senders: self.heavy_senders.clone(),
             sender_free_bytes: sender_free_bytes.collect(),
             waiting_sender_count,
-            has_sender_allowances: self.usage.find_crowded_classes().map(|is_crowded| !is_crowded),
+            has_sender_allowances: crowded_classes.map(|is_crowded| !is_crowded),
             light_sender_bytes: HashMap::default(),
         }
     }

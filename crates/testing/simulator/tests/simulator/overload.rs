@@ -55,6 +55,14 @@ fn usual_latency_returns_within_30_s_after_a_burst() -> TestResult {
     Ok(())
 }
 
+/// With this seed, some nodes see too few full lanes for seconds of the burst.
+#[test]
+fn burst_leaks_through_no_node_that_sees_few_full_lanes() -> TestResult {
+    let [before, _, after] = measure_recovery(3, create_phase(15, 12_000, &[]))?;
+    check_recovery(&before, &after);
+    Ok(())
+}
+
 #[test]
 fn usual_latency_returns_within_30_s_after_an_attack() -> TestResult {
     let attack = create_phase(20, USUAL_RATE, &[Target::Producers, Target::Proposers]);
