@@ -165,6 +165,8 @@ impl Node {
             batches: vec![batch.compute_reference()],
         };
         let vote = Vote { height, view: View(0), kind: VoteKind::Commit(header.compute_id()) };
+        let validator_count =
+            self.chain.head.read_state().membership.get_validator_set(height).len();
         FinalBlock {
             block: Block {
                 header: Arc::new(header),
@@ -173,7 +175,7 @@ impl Node {
             },
             certificate: Certificate {
                 vote,
-                signers: (0..3).collect(),
+                signers: (0..compute_quorum(validator_count)).collect(),
                 signature: create_beacon(0),
             },
         }
