@@ -130,11 +130,10 @@ fn standby_lanes_start_after_a_restart_while_proposers_and_producers_are_paused(
 #[test]
 fn chain_of_empty_blocks_is_paused_while_restart_fences_wait() -> TestResult {
     let mut simulation = Simulation::new(&SimulationConfig::new(0, 30));
-    drop_messages(
-        &mut simulation,
-        &[MessageClass::Forward, MessageClass::Body, MessageClass::Lane],
-    );
-    run_to_height(&mut simulation, Height(7))?;
+    drop_messages(&mut simulation, &[MessageClass::Forward, MessageClass::Body]);
+    // Standby terms can fill the next block.
+    run_to_height(&mut simulation, Height(5))?;
+    simulation.run_for(Duration::from_secs(2))?;
     let diagnosis = simulation.get_diagnosis(0).unwrap();
     assert_eq!((diagnosis.state, diagnosis.reason), (NodeState::Paused, Some(PauseReason::Lanes)));
 
