@@ -14,7 +14,7 @@ The [hold of a jump](confirmed-time.md) was an accepted limit: after a pause, dr
 
 Nobody can predict or steer a draw with it. Faulty validators can only move the block that confirms a true pause, as they can with congestion, and the deciding beacon follows that block's finality.
 
-**Tests.** `tests/simulator/pauses.rs` uses the default parameters. `random_pauses_and_steps_confirm_no_future_time` passed 60 seeds, of which CI runs four. Its 600 episodes mix steps of 31 s to three days at random moments of a round with pauses of up to 200 s.
+**Tests.** `tests/simulator/pauses.rs` uses the default parameters. `random_pauses_and_steps_confirm_no_future_time` passed 60 seeds, of which CI runs four. Its 600 episodes mix steps of 31 s to three days at random moments of a round with pauses of up to 200 s. On real processes, one run of the audit passed after four of ten nodes were down for 40 s and the others had attested that.
 
 **Cost.** Each witness sends one heartbeat after a pause of over 30 s, which is about 1 MB among 10,000 validators. With too few witnesses it repeats that six times in the hour. The audit has no model of the validator set, so it only bounds the attested time from above.
 

@@ -81,3 +81,15 @@ Each has a `known_issue_` test, which is expected to fail.
 | `saturated_hosts_do_not_recover_within_30_s_after_a_burst` | At a usual CPU load of 97%, the p99 is 25.5 s instead of 2.4 s, and 16% of new transactions become final. |
 | `faulty_producers_ignore_the_capacity` | Two producers cause a height of 17.7 s with 5 s rounds. A first form of the test averaged two early heights, and missed it: heights are timely while the proposers have not yet verified the batches. |
 | `false_backlog_flags_limit_the_correct_lanes` | 14% of the entries become final in time, and all without the flags. |
+
+## A share of the block from final chain data
+
+I tried this for protocol version 5, in the proposer of the lanes' test network only, with one run of each test. A segment may weigh a part of one window. After a slow interval between two timestamps, that part falls to 7/8 of the heaviest segment's rate, and at least 1/16. Otherwise it doubles.
+
+| Rule | Longest interval with two faulty producers | Refused of 75,000 entries while faulty proposers delay 3 of 10 heights | A burst in a network with room |
+| --- | --- | --- | --- |
+| None | 18.6 s | 0 | In time |
+| That rule | 11.5 s | 34,813 | In time |
+| The same, growing only to twice the last segment | 10.6 s | 57,095 | Late |
+
+Final data shows that a height was slow, but not whether work or a faulty proposer made it so. A node tells those apart by its own busy time, which no block states. The rule thus gives liars a cheaper attack than it removes, and is not in version 5. The gain in the second row came while the part was still whole, so a fixed limit of one window for each segment might give it alone. That would only halve what a faulty producer adds, and I have not tried what it costs correct lanes, which use 1.75 windows in a long height.
