@@ -18,6 +18,7 @@ mod roles;
 mod shares;
 mod split_view;
 mod stall;
+mod stall_traffic;
 mod subscriptions;
 mod support;
 mod surcharges;

@@ -15,6 +15,7 @@ mod network;
 mod node;
 mod overload;
 mod recovery;
+mod repair_traffic;
 mod routing;
 mod slow_observers;
 mod standby;

@@ -52,6 +52,8 @@ pub struct Network {
     pub uplink_mbit_per_second: u32,
     /// Total size of the messages that forward entries.
     pub forwarded_bytes: usize,
+    /// Number of statuses, batch requests and subscriptions that all nodes have sent.
+    pub control_message_count: usize,
     /// Number of further nodes that get each entry after a second, as from an SDK.
     pub hedge_count: usize,
     /// Whether nodes refuse the entries beyond their admission limit.
@@ -122,6 +124,7 @@ impl Network {
             height: Height(0),
             uplink_mbit_per_second: 100,
             forwarded_bytes: 0,
+            control_message_count: 0,
             hedge_count: 0,
             has_admission_control: false,
             has_replay_check: false,
@@ -637,6 +640,10 @@ impl Network {
         *uplink = self.time.max(*uplink) + upload_time;
         let send_time = *uplink;
         self.nodes.get_mut(&sender).unwrap().sent_bytes += size_bytes;
+        self.control_message_count += usize::from(matches!(
+            message.content,
+            Content::Status | Content::BatchRequest(..) | Content::Subscription(_)
+        ));
         // The regions lie on a circle: 10 ms within one, and up to 138 ms between two.
         let distance = (sender.0 % 8).abs_diff(recipient.0 % 8);
         let mut arrival_time = send_time + SECOND / 1000 * (10 + 32 * distance.min(8 - distance));

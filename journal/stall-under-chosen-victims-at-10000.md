@@ -1,0 +1,65 @@
+# A stall under chosen victims at 10,000 validators
+
+**Open.** Nothing is fixed, and no fix has been tried.
+
+Two runs had 10,000 validators on 250 hosts. A host's tunnel carries about 100,000 TCP segments a second, and 10 to 20% of its CPU time was stolen. In the run with 500 ms rounds, about 100 role holders were paused from second 75 to 105. Height 145 was final at second 81, the median commit vote for height 146 was signed at 86, and that height was final at 136. That is 31 s after the release, and 11 s after 3,000 validators were killed, so **the run does not show that the stall ends unaided**. With 5 s rounds, the return of 3,000 validators caused a gap of 31 s.
+
+## Measured
+
+Messages are for each node and second. A message counts as sent when it is queued. In the phase after the release, no validator was paused and no block became final.
+
+| | Healthy | Victims | After the release |
+| --- | --- | --- | --- |
+| All messages sent | 96 | 165 | 173 |
+| Their size (kB) | 310 | 422 | 360 |
+| Lane statuses, requests and subscriptions sent | 14 | 82 | 89 |
+| Batches received, pushed / pulled | 37.6 / 1.3 | 8.6 / 12.7 | 7.6 / 13.9 |
+| Size of a lane status (bytes) | 100 | 320 | 500 |
+| Votes sent / received | 11.0 / 10.9 | 17.8 / 7.0 | 29.9 / 10.2 |
+| Row sums sent / received | 3.5 / 3.5 | 11.9 / 3.3 | 15.8 / 10.0 |
+| Aggregator offers received | 0 | 1.8 | 2.1 |
+| Diagnosis queries sent | 0 | Under 0.2 | 2.6 |
+| Connections at the phase's end, median / most | 286 / 2,065 | 208 / 3,401 | 255 / 6,677 |
+| A host's segments / retransmissions in a second | 46,154 / 162 | 77,677 / 4,791 | 88,377 / 8,085 |
+| A host's dialled and accepted connections in a second | 44 | 687 | 1,143 |
+
+- **The lanes' control messages are the largest increase**, with 75 more, against 31 more votes and sums. The bytes barely grow. The burst of 12,000 tx/s with 5 s rounds had 62 of them and 41% pulled batches, without any victim.
+- **The losses are selective.** After the release, 93% of the lane messages arrived, and 34% of the votes.
+- **The collectors' hosts were not the worst.** The 25 hosts that received 63% of the row sums had 7% more segments and 4% more retransmissions than the others. Single collectors did suffer, with up to 6,677 connections and 0.8 cores.
+- **Unanswered dials stay among nearby hosts.** With 5 s rounds, on 17 of 21 sampled hosts, over 80% of the SYNs to the most frequent targets were for hosts within 25 indices. The other run has no such samples.
+
+## Shown by tests
+
+| Test, after `known_issue_` | Result |
+| --- | --- |
+| `late_pushes_multiply_the_control_messages` | With pushes 300 ms late and no loss, 128 nodes send 48,641 control messages in 10 s instead of 9,531. A pulled batch costs a request and four statuses (`PULL_STATUS_COUNT`), and two pulls change the parent. The run had 4.1 statuses for each response. |
+| `votes_to_disconnected_aggregators_have_no_backoff` | A voter sends 139 votes to disconnected peers in the first 15 s of a stall, and 199 in the fourth. Each open vote goes to 12 aggregators and all volunteers every 1.5 s. |
+| `aggregator_dials_every_volunteer_collector` | One primary aggregator sends to all 108 volunteers of 30 s. There are 600 primaries, besides backups and volunteers. |
+
+The tests count the messages of the protocol logic. None has a transport or a shared tunnel, so none reproduces the stall. Their bounds are proposals.
+
+## Inferred
+
+1. **Most row links were down.** A row has about 12 aggregator offers a second in a stall, and they go only to connected peers. Nodes received 2.1, which suggests 18 of 99 links. The median node lost 78 connections, and a host's offers correlate with its median connection count (0.89 with victims, 0.76 afterwards). Votes travel only on row links, and a failed dial drops its queue, which would explain their loss. No record names the links that closed.
+2. **Most dials were redials of those links.** A node had 14 to 29 dials a second. Eighty links with a handshake timeout of 5 s give 16, since a dial that times out is repeated at once if a message waits. By the code, volunteer collectors explain at most about 1.5, and by the counters the diagnosis about 1.3.
+3. **The loop sustains itself.** Late pushes add control messages, and the tunnels drop packets. One ping without an answer for 6 s closes a link. Redials and retries add packets, and votes miss their aggregators. Without a final block the lanes' tips stay in every message, about 40 by the size of a status.
+
+It is unknown why row links failed more than others, and what first delayed the pushes. A row lies within one region, so a limit of the test network between nearby hosts is possible. The counters cover whole phases, and cannot order cause and effect. Validators with a network interface each might not enter this loop.
+
+## Wrong guesses
+
+- *Standby terms are pulled instead of pushed.* With eight silent producers in the lanes' test network, 99% of the copies were pushed, and the control messages did not grow (9,227 against 9,489). My first test divided them by the number of batches, and failed only because there were fewer batches. I discarded it. With late pushes too, standby terms added 20 to 40% in the first 10 s.
+- *Sums saturate the collectors' hosts.* See above: all hosts were near the limit.
+- *Every failed persistent link is redialled every 2 s.* Its backoff reaches 14 s with 198 neighbours. The 2 s apply while a message waits, which retried votes cause.
+- *The diagnosis causes the stall.* Its first batch does ask 128 signers, but it sent almost nothing until the links were already lost.
+
+A delay of 500 ms on every lane message, instead of on pushes only, multiplied the control messages by 2.9 at first and by 1.9 after 10 s.
+
+## Fixes to try, in order
+
+1. Record closed links and dials by cause and by kind of peer, for each second. Reproduce the stall on fewer hosts with a packet limit. That tests inferences 1 and 2.
+2. Limit the statuses after pulls with a token bucket, and keep a parent whose pushes are late but arrive. This slows the repair after a faulty producer.
+3. Let a dial that timed out back off even if a message waits, and limit a node's concurrent dials. Extend the ping timeout while many links are late at once, so that congestion closes no link.
+4. Send retried votes to connected aggregators, with an exponential backoff for the others. A peer that reconnects already gets the vote at once.
+5. Have two aggregators of each row serve each volunteer collector, and lengthen the volunteer period as a stall lasts. Both weaken the defence against chosen victims, so its tests must pass unchanged.
+6. Scale the interval between diagnosis queries with the number of validators, as for scrapes.
