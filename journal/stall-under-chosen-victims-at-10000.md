@@ -25,7 +25,7 @@ Messages are for each node and second. A message counts as sent when it is queue
 
 - **The lanes' control messages are the largest increase**, with 75 more, against 31 more votes and sums. The bytes barely grow. The burst of 12,000 tx/s with 5 s rounds had 62 of them and 41% pulled batches, without any victim.
 - **The losses are selective.** After the release, 93% of the lane messages arrived, and 34% of the votes.
-- **The collectors' hosts were not the worst.** The 25 hosts that received 63% of the row sums had 7% more segments and 4% more retransmissions than the others. Single collectors did suffer, with up to 6,677 connections and 0.8 cores.
+- **The collectors' hosts were not the worst.** The 25 hosts that received 63% of the row sums had 7% more segments and 4% more retransmissions than the others. Single nodes, presumably collectors, had up to 6,677 connections, and the busiest used 0.36 cores.
 - **Unanswered dials stay among nearby hosts.** With 5 s rounds, on 17 of 21 sampled hosts, over 80% of the SYNs to the most frequent targets were for hosts within 25 indices. The other run has no such samples.
 
 ## Shown by tests
