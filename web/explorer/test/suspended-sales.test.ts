@@ -1,7 +1,5 @@
 /** A draw whose close time passes during a pause of every node. */
 
-import { setTimeout as sleep } from 'node:timers/promises';
-
 import { expect, onTestFinished, test } from 'vitest';
 
 import { PHONE, registerSite } from './support/browser.js';
@@ -57,10 +55,8 @@ test('the sales are shown as suspended until the time is confirmed', async () =>
   player.allowsFailedRequests = true;
   const closeTimeMs = BigInt(Date.now() + PAUSE_DURATION_MS);
   const { index } = await createRecord(site.devnet, 0, defineDraw({ closeTimeMs }));
-  const nodeIndices = [...site.devnet.endpoints.keys()];
-  for (const nodeIndex of nodeIndices) site.devnet.signalNode(nodeIndex, 'SIGSTOP');
-  await sleep(PAUSE_DURATION_MS);
-  for (const nodeIndex of nodeIndices) site.devnet.signalNode(nodeIndex, 'SIGCONT');
+  // Processes that were only suspended would attest the pause, which confirms its time.
+  site.devnet = await site.devnet.restartProcesses(PAUSE_DURATION_MS);
   await player.page.goto(`/draw/${index}`);
   await player.expectContent('Ticket sales are suspended');
   expect(await player.getSection('Buy tickets').count()).toBe(0);

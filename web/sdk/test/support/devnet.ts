@@ -48,6 +48,8 @@ export interface Devnet {
   signalNode: (nodeIndex: number, signal: NodeJS.Signals) => void;
   /** Kills every node, and waits for its exit. Until then it holds its locks and ports. */
   killNodes: () => Promise<void>;
+  /** Stops every process for `downtimeMs`, and returns the devnet that replaces this one. */
+  restartProcesses: (downtimeMs: number) => Promise<Devnet>;
   /** Stops the nodes and deletes the directory. Fails if a node exited that no test killed. */
   stop: () => Promise<void>;
 }
@@ -125,15 +127,21 @@ async function runDevnet(
   }
   process.once('exit', abandonDevnet).once('SIGTERM', exitProcess);
 
-  async function stopDevnet() {
+  /** Returns the description of each exit that no test has caused. */
+  async function stopProcesses() {
     supervisor.kill('SIGTERM');
     await closed;
     process.off('exit', abandonDevnet).off('SIGTERM', exitProcess);
-    releasePorts();
     const crashes = [...parseExitStatuses(output)]
       .filter(([index]) => !killedNodes.has(index))
       .map(([index, status]) => `node ${index} exited with ${status}`);
     if (crashes.length > 0 || hasFailure(testFile)) printReport();
+    return crashes;
+  }
+
+  async function stopDevnet() {
+    const crashes = await stopProcesses();
+    releasePorts();
     await rm(directory, { recursive: true });
     if (crashes.length > 0) throw new Error(crashes.join('; '));
   }
@@ -158,6 +166,13 @@ async function runDevnet(
     async killNodes(this: Devnet) {
       for (const nodeIndex of manifest.nodes.keys()) this.signalNode(nodeIndex, 'SIGKILL');
       while (parseExitStatuses(output).size < manifest.nodes.length) await sleep(POLL_INTERVAL_MS);
+    },
+    async restartProcesses(downtimeMs) {
+      const crashes = await stopProcesses();
+      if (crashes.length > 0) throw new Error(crashes.join('; '));
+      await rm(join(directory, 'devnet.json'), { force: true });
+      await sleep(downtimeMs);
+      return runDevnet(directory, { firstPort, releasePorts }, flags);
     },
     stop: stopDevnet,
   };
