@@ -624,4 +624,6 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [tied-top-prizes](tied-top-prizes.md): A play protected only one of tied top prizes.
 - [time-tables-in-the-report](time-tables-in-the-report.md): The testnet report shows where the time goes.
 - [version-3-signatures](version-3-signatures.md): A transfer that was signed under version 3 took a repurchased item.
-- [where-the-time-goes-after-the-speed-work](where-the-time-goes-after-the-speed-work.md): Where the time goes at 10,000 validators, after the speed work.
+- [admission-leaks-in-a-burst](admission-leaks-in-a-burst.md): Single nodes admitted a burst that the others refused.
+- [stall-under-chosen-victims-at-10000](stall-under-chosen-victims-at-10000.md): A stall under chosen victims at 10,000 validators.
+- [where-the-time-goes-after-the-speed-work](where-the-time-goes-after-the-speed-work.md): Where the time goes at 10,000 validators: `4cf0795d`.
