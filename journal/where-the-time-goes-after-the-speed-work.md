@@ -49,7 +49,7 @@ Means for one validator and one height, in ms. Threads overlap, so only the repl
 | | 500 ms, 300 tx/s | 500 ms, 3,000 tx/s | 5 s, 3,000 tx/s |
 | --- | --- | --- | --- |
 | A height lasted | 748 | 1,026 | 5,001 |
-| Computing: replica / signatures / ledger / other | 20 / 5 / 5 / 5 | 21 / 30 / 26 / 8 | 26 / 131 / 87 / 33 |
+| Computing: replica / signatures / ledger / other | 20 / 5 / 5 / 5 | 21 / 30 / 26 / 9 | 26 / 131 / 87 / 33 |
 | Sending and receiving, with the lanes' logic | 12 | 20 | 94 |
 | On disk, in fsyncs | 27 | 41 | 68 |
 | The replica waiting for a core | 91 | 173 | 258 |
@@ -84,7 +84,7 @@ With 5 s rounds, 88% of all transactions were applied, 1% failed and 11% expired
 | --- | --- | --- | --- |
 | CPU time for a height, fitted, ms | 45.1, 47.4, 35.2 | 33.9, 32.2, 33.6 | Half |
 | CPU time for a transaction, fitted, µs | 17.3, 24.2, 24.7 | 21.7, 20.3, 20.8 | Half |
-| CPU time for a height at 300 tx/s, measured, ms | 48.9, 52.2, 39.1 | 37.0, 34.6, 35.7 | |
+| CPU time for a height at 300 tx/s, measured, ms | 48.9, 52.2, 39.0 | 37.0, 34.6, 35.7 | |
 | Cores at 3,000 tx/s | 0.114, 0.133, 0.117 | 0.108, 0.108, 0.108 | |
 | p99 at 300 tx/s, s | 1.74, 2.02, 1.53 | 1.74, 1.56, 1.68 | |
 | p99 at 3,000 tx/s, s | 2.01, 11.51, 2.32 | 2.86, 1.91, 2.40 | |
@@ -102,6 +102,6 @@ On faster hosts (family 26, 4% stolen), one run of `b43950f4` had a p99 of 1.52 
 | p99 of 1.95 s with 500 ms rounds | The protocol's own path. A transaction waits for a batch and the next height, and then for three collections. Heights follow each other without a pause. | At 300 tx/s the p99 is already 2.21 s, and a height takes 748 ms. CPU time explains a third of the time from header to receipt there, and half at 3,000 tx/s. |
 | p99 of 6.5 s with 5 s rounds | Verification and execution of 15,000 transactions, with five validators on a core | They fill 938 of the 1,382 ms from header to receipt. |
 | Half the CPU time of a height | Six pairing checks and their key sums | They are four fifths of [the replica's work](cost-of-a-height.md), and the replica has 20 of 46 ms. |
-| Half the CPU time of a transaction | The signature library and the ledger's copied tree nodes | [They take](cost-of-a-transaction.md) 9 and 8 µs. Our own batch equation halved the first, and was removed because it is no maintained library. |
+| Half the CPU time of a transaction | The signature library and the ledger's copied tree nodes | [They take](cost-of-a-transaction.md) about 10 and 8 µs. Our own batch equation halved the first, and was removed because it is no maintained library. |
 | 6,000 tx/s under 3 s | The same, and then the hosts' links | At 21 µs it needs over 0.15 core, and a validator had about 0.13. That is computed, since the phase began in a backlog. |
 | 30% killed under 3 s | Not measured at this size | 3.07 s among 960 |
