@@ -10,7 +10,7 @@ A model testing load filled blocks with draws whose last item prize repeated an 
 
 **Cost.** A successful draw reads each item twice.
 
-**The surcharge.** An atomic group can create a valid draw and then fail, with the same work. In version 5, each item prize of a draw or a table after the transaction's first therefore costs a unit of space, and counts toward the block's budget of further operations. A block then moves no more prizes than it could hold transfers: `block_moves_no_more_prizes_than_it_has_units_of_space`.
+**The surcharge.** An atomic group can create a valid draw and then fail, with the same work. In version 5, each item prize of a draw or a table after the transaction's first therefore costs a unit of space, and counts toward a [budget](prizes-starved-groups.md) of the block. A block then moves no more prizes than it could hold transfers: `block_moves_no_more_prizes_than_it_has_units_of_space`.
 
 The surcharge is no part of the weight. Batches state that before the version of their block is known, and nodes of version 4 must compute the same. The first prize is free, so that the fee of an ordinary draw stays. A released client's default maximum has a margin of 24 state bytes for each prize, which covers the unit while space costs at most 24 times as much as a byte.
 

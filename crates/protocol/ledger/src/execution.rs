@@ -103,9 +103,11 @@ pub(crate) struct BlockScope<'a> {
     /// Total size of the records that the block has created.
     created_bytes: u64,
     pub meter: Meter,
-    /// Sum of `TransactionBody::count_budgeted_operations` over the groups that the block has run, and
-    /// of the surcharged item prizes.
+    /// Sum of `TransactionBody::count_budgeted_operations` over the groups that the block has run.
     group_operation_count: u64,
+    /// Sum of the surcharged item prizes. They have a budget of their own, because no weight bounds
+    /// them, so they could exhaust that of the groups.
+    prize_count: u64,
     fees: BlockFees,
 }
 
@@ -231,6 +233,7 @@ impl Ledger {
             created_bytes,
             meter: Meter::default(),
             group_operation_count,
+            prize_count: 0,
             fees,
         }
     }
@@ -361,8 +364,10 @@ impl Ledger {
         let offer =
             self.read_offer(scope.context.version, parameters, &transaction_id, body).ok()?;
         offer.check_prices(&parameters.get_base_prices()).ok()?;
-        if body.count_budgeted_operations() + offer.usage.prize_count > 0
-            && scope.group_operation_count * SPACE_UNIT_BYTES >= parameters.max_block_bytes.into()
+        let is_exhausted =
+            |used_count: u64| used_count * SPACE_UNIT_BYTES >= parameters.max_block_bytes.into();
+        if (body.count_budgeted_operations() > 0 && is_exhausted(scope.group_operation_count))
+            || (offer.usage.prize_count > 0 && is_exhausted(scope.prize_count))
         {
             return None;
         }
@@ -417,7 +422,7 @@ impl Ledger {
             self.check_preconditions(body)?;
         }
         scope.ordered_records.clear();
-        scope.group_operation_count += offer.usage.prize_count;
+        scope.prize_count += offer.usage.prize_count;
         let created = if let Some(key) = body.get_scoped_key() {
             self.apply_scoped_operation(scope, body, key.grant)?
         } else if body.get_group_operations().is_empty() {

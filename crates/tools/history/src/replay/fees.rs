@@ -69,8 +69,9 @@ impl Model {
 
         let Parameters { max_block_bytes, max_state_bytes, transaction_fee, .. } = self.parameters;
         let needs_budget = operation_count > body.get_cosigners().len() as u64;
-        let budgeted_count = operation_count * u64::from(needs_budget) + prize_count;
-        if budgeted_count > 0 && 128 * self.totals.group_operation_count >= max_block_bytes.into() {
+        if (needs_budget && 128 * self.totals.group_operation_count >= max_block_bytes.into())
+            || (prize_count > 0 && 128 * self.totals.prize_count >= max_block_bytes.into())
+        {
             return None;
         }
         let (mut created, mut group) = (Vec::new(), None);
@@ -89,7 +90,8 @@ impl Model {
         } else {
             self.debit_account(payer, full_fee).expect("the balance covers full_fee");
             let result = self.apply_operations(body, &mut created, &mut meter, registry);
-            self.totals.group_operation_count += budgeted_count;
+            self.totals.group_operation_count += operation_count * u64::from(needs_budget);
+            self.totals.prize_count += prize_count;
             group = (operation_count > 0).then(|| match result {
                 Ok(()) => GroupOutcome::Applied(created.clone()),
                 Err(_) => GroupOutcome::Failed { operation_index: created.len() as u8 },

@@ -103,6 +103,7 @@ pub(super) struct BlockTotals {
     pub cancellation_cost: u64,
     pub created_bytes: u64,
     pub group_operation_count: u64,
+    pub prize_count: u64,
     pub paid_bytes: u64,
     pub reward: u64,
 }

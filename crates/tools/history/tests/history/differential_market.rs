@@ -179,6 +179,20 @@ fn agrees_with_ledger_on_the_surcharge_and_the_budget_of_item_prizes() {
 }
 
 #[test]
+fn agrees_with_ledger_on_a_group_after_the_budget_of_item_prizes() {
+    use dervanta_ledger_fixture::fixture::{
+        GroupBuilder, build_draw, build_transaction, build_transfer,
+    };
+
+    let prizes = Vec::from_iter((0..20).map(ItemId).map(Prize::Item));
+    let draws = (0..5).map(|salt| build_transaction(0, 50, salt, build_draw(1, 99, 99, &prizes)));
+    let group = GroupBuilder::new(1, build_transfer(0, 1)).add_operation(0, build_transfer(0, 2));
+    let bodies = Vec::from_iter(draws.chain([group.build()]).map(|transaction| transaction.body));
+    let executions = create_chain(1, 2).execute_block(ROUND_INTERVAL_MS, &bodies).executions;
+    assert_eq!(Vec::from_iter(executions.iter().map(|(body, _)| body.sender.0)), [0, 0, 0, 1]);
+}
+
+#[test]
 fn ignores_market_transactions_before_version_4() {
     let mut chain = create_chain(0, 1);
     chain.version = 3;

@@ -78,3 +78,18 @@ fn block_moves_no_more_prizes_than_it_has_units_of_space() {
         assert_eq!(receipt_count, expected_count + 2, "version {version}");
     }
 }
+
+#[test]
+fn exhausted_budget_of_item_prizes_leaves_that_of_groups() {
+    const DRAW_COUNT: u64 = 100;
+    let draws = (0..DRAW_COUNT).map(|salt| build_transaction(0, 50, salt, build_item_draw(0, 256)));
+    let mut block = Vec::from_iter(draws);
+    let draw_receipt_count = create_owner(5).execute_transactions(&block).len();
+    assert!(draw_receipt_count < block.len());
+
+    let group = GroupBuilder::new(1, build_transfer(0, 1)).add_operation(0, build_transfer(0, 2));
+    block.push(group.build());
+    let receipts = create_owner(5).execute_transactions(&block);
+    assert_eq!(receipts.len(), draw_receipt_count + 1);
+    assert_eq!(get_failure(receipts[draw_receipt_count]), None);
+}
