@@ -77,7 +77,7 @@ On the devnet of 15 they gained almost nothing. It has too few validators for th
 
 Verification was slower in all three runs. The cache has 2.3% of that thread's samples, and the cause of the rest is unknown. It thus pays from a few percent of copies, and overloaded networks had 30 to 60% at `ff5317c1`.
 
-Not measured: 30% crashed or lying in real processes, 30,000 tx/s, reads, and a processor without AVX-512. In the lanes' test network, 104 validators of which 30% are silent have a p99 of 1.31 s (simulated).
+[Later runs](where-the-time-goes-after-the-speed-work.md) compare all changes together with `ff5317c1`, and show no gain for a transaction. In the lanes' test network, 104 validators of which 30% are silent have a p99 of 1.31 s (simulated).
 
 ## Not kept
 

@@ -105,3 +105,22 @@ On faster hosts (family 26, 4% stolen), one run of `b43950f4` had a p99 of 1.52 
 | Half the CPU time of a transaction | The signature library and the ledger's copied tree nodes | [They take](cost-of-a-transaction.md) about 10 and 8 µs. Our own batch equation halved the first, and was removed because it is no maintained library. |
 | 6,000 tx/s under 3 s | The same, and then the hosts' links | At 21 µs it needs over 0.15 core, and a validator had about 0.13. That is computed, since the phase began in a backlog. |
 | 30% killed under 3 s | Not measured at this size | 3.07 s among 960 |
+
+## What it costs elsewhere
+
+`ff5317c1` and `967cb190` ran alternately on an otherwise idle EPYC with 32 cores and **without AVX-512**, with 16 nodes, 500 ms rounds, 200,000 accounts and 500,000 items. The difference includes every fix since the release, such as the second fdatasync of a vote. No run had a violation.
+
+| Three runs each | `ff5317c1` | `967cb190` |
+| --- | --- | --- |
+| 30,000 tx/s for 20 s on loopback: p99, ms | 943, 934, 862 | 1,623, 1,031, 936 |
+| Its cores for each node | 1.09, 1.08, 1.04 | 1.08, 1.10, 1.08 |
+| 3,000 tx/s with emulated regions: p99, ms | 1,346, 1,339, 1,332 | **1,423, 1,388, 1,439** |
+| Its cores | 0.299, 0.307, 0.288 | **0.335, 0.314, 0.324** |
+| Four nodes killed: p99 in the first 5 s, ms | 1,941, 2,580, 1,882 | 2,926, 2,618, 2,373 |
+| The p99 of the next 25 s | 2,301, 2,195, 2,171 | 2,332, 2,267, 2,078 |
+| Its cores | 0.364, 0.364, 0.338 | **0.412, 0.385, 0.369** |
+| Four nodes lie with late bodies: p99, ms | 5,171, 4,960, 4,292 | 5,790, 4,380, 3,726 |
+| Thousands of account reads a second at one of 4 nodes, with a proof | 22.2, 21.8, 22.6 | 21.5, 22.0, 22.5 |
+| Without one | 37.7, 31.0, 36.4 | 29.3, 31.6, 33.8 |
+
+**A small network is thus about 6% slower, and takes 6 to 8% more CPU time,** for a cause that is not isolated. Only the bold rows have ranges that do not overlap. The first run of `967cb190` waited 11 s for its host's CPUs. The emulator delivered up to 5% of the packets late in all runs with liars and two of `967cb190` with a kill, and each phase of reads lasted only 3 s.
