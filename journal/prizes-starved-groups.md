@@ -6,7 +6,7 @@ A model testing protocol version 5 sent 400 failing draws a second, each with 25
 
 **Fix.** Prizes have a budget of their own, of the same size, in the ledger and in the replay. Version 5 was not released yet.
 
-**Tests.** `exhausted_budget_of_item_prizes_leaves_that_of_groups`, and `agrees_with_ledger_on_a_group_after_the_budget_of_item_prizes` for the replay.
+**Tests.** `exhausted_budget_of_item_prizes_leaves_that_of_groups`, and `agrees_with_ledger_on_a_group_after_the_budget_of_item_prizes` for the replay. Their first versions passed without the fix, because their group had as many signers as operations and so used no budget.
 
 **Cost.** A block can now spend both budgets. Before, it could spend the prizes' beside a full block of transfers. The difference was not measured.
 

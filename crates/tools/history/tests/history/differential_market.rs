@@ -186,7 +186,7 @@ fn agrees_with_ledger_on_a_group_after_the_budget_of_item_prizes() {
 
     let prizes = Vec::from_iter((0..20).map(ItemId).map(Prize::Item));
     let draws = (0..5).map(|salt| build_transaction(0, 50, salt, build_draw(1, 99, 99, &prizes)));
-    let group = GroupBuilder::new(1, build_transfer(0, 1)).add_operation(0, build_transfer(0, 2));
+    let group = GroupBuilder::new(1, build_transfer(0, 1)).add_operation(1, build_transfer(0, 2));
     let bodies = Vec::from_iter(draws.chain([group.build()]).map(|transaction| transaction.body));
     let executions = create_chain(1, 2).execute_block(ROUND_INTERVAL_MS, &bodies).executions;
     assert_eq!(Vec::from_iter(executions.iter().map(|(body, _)| body.sender.0)), [0, 0, 0, 1]);

@@ -87,7 +87,7 @@ fn exhausted_budget_of_item_prizes_leaves_that_of_groups() {
     let draw_receipt_count = create_owner(5).execute_transactions(&block).len();
     assert!(draw_receipt_count < block.len());
 
-    let group = GroupBuilder::new(1, build_transfer(0, 1)).add_operation(0, build_transfer(0, 2));
+    let group = GroupBuilder::new(1, build_transfer(0, 1)).add_operation(1, build_transfer(0, 2));
     block.push(group.build());
     let receipts = create_owner(5).execute_transactions(&block);
     assert_eq!(receipts.len(), draw_receipt_count + 1);
