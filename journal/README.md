@@ -627,3 +627,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [admission-leaks-in-a-burst](admission-leaks-in-a-burst.md): Single nodes admitted a burst that the others refused.
 - [stall-under-chosen-victims-at-10000](stall-under-chosen-victims-at-10000.md): A stall under chosen victims at 10,000 validators.
 - [where-the-time-goes-after-the-speed-work](where-the-time-goes-after-the-speed-work.md): Where the time goes at 10,000 validators: `4cf0795d`.
+- [prizes-starved-groups](prizes-starved-groups.md): Draws with many item prizes starved atomic groups.
