@@ -14,4 +14,6 @@ Clients still age keys from the confirmed time, so the block that exceeds their 
 
 **Cost.** After a corrected step, bonds whose duties end before its timestamp unlock later by up to that step. Several wrong steps that add up to over 6.8 days used to suspend the validators, and now confirm what exceeds 5.9 days. They equal the pauses that must now end unaided.
 
+**The fix thus breaks a promise.** A model testing version 5 confirmed 6 days of future time with two steps, on real processes: `known_issue_two_clock_steps_of_six_days_confirm_a_future_time`. The assumptions first excused that, which was a weaker promise and is withdrawn. A draw that closes early is worse than a halt that operators can end, so the next attempt should suspend the validators again unless attestations confirm the earlier pause. That is not tried.
+
 **Open.** A client's checkpoint from between the pauses expires, unless [attestations](attested-pauses.md) had confirmed the first: `known_issue_two_pauses_of_four_days_expire_a_checkpoint`. Released clients recompute a checkpoint's time from the confirmed time, so it cannot state another.

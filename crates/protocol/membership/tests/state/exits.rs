@@ -114,6 +114,16 @@ fn absent_joiner_waits_during_an_outage_and_blocks_no_running_one() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the joiner removes the quorum")]
+fn known_issue_absent_joiner_removes_the_quorum_early_in_an_outage() {
+    let mut chain = TestChain::from_version(V5, 7, create_parameters());
+    chain.advance_to(40);
+    chain.silent_ids.extend([5, 6, 7]);
+    chain.bond_validators([7]);
+    assert!(keeps_quorum_until(&mut chain, 80), "known issue: the joiner removes the quorum");
+}
+
+#[test]
 fn running_validators_join_as_fast_as_under_version_4() {
     let ids = [4, 5, 6, 7, 8, 9];
     let [former_heights, heights] = [V4, V5].map(|version| {

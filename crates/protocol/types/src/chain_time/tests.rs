@@ -322,6 +322,29 @@ fn step_that_suspends_no_validator_is_reversible_after_a_long_pause() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the second step confirms a future time")]
+fn known_issue_two_clock_steps_of_six_days_confirm_a_future_time() {
+    const STEP_MS: u64 = 6 * 24 * HOUR_MS;
+    let [former_time_ms, confirmed_time_ms] = [V4, V5].map(|version| {
+        let mut chain =
+            TestChain { version, parameters: Parameters::default(), ..TestChain::new() };
+        for clock_ms in [STEP_MS, 2 * STEP_MS] {
+            // Validators with an expired tip are suspended.
+            let age_ms = START_MS + clock_ms - chain.time.get_lock_time_ms(version);
+            if age_ms <= chain.parameters.get_max_key_age_ms() {
+                chain.append_block(clock_ms);
+            }
+        }
+        chain.time.get_confirmed_time_ms() - START_MS
+    });
+    assert!(former_time_ms <= 2 * ROUND_MS);
+    assert!(
+        confirmed_time_ms <= 2 * ROUND_MS,
+        "known issue: the second step confirms a future time"
+    );
+}
+
+#[test]
 #[should_panic(expected = "known issue: the checkpoint expires in the second pause")]
 fn known_issue_two_pauses_of_four_days_expire_a_checkpoint() {
     let chain = create_resumed_chain(V5);

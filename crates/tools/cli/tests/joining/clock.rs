@@ -37,9 +37,19 @@ async fn wait_for_closing(client: &Client) -> Draw {
     wait_for_value(fetch_draw, |draw| draw.value.status != DrawStatus::Open).await.value
 }
 
-/// The pause exceeds the jump threshold, and ends 15 s after the close time.
 #[tokio::test]
 async fn accepted_purchase_counts_after_a_quorum_was_paused_across_the_close() {
+    check_purchase_across_a_pause(false).await;
+}
+
+#[tokio::test]
+async fn accepted_purchase_counts_after_a_paused_quorum_has_restarted() {
+    check_purchase_across_a_pause(true).await;
+}
+
+/// The pause exceeds the jump threshold, and ends 15 s after the close time. With `has_restart`,
+/// the paused processes are replaced, so they cannot attest it.
+async fn check_purchase_across_a_pause(has_restart: bool) {
     let mut network = TestNetwork::start(|options| {
         (options.chain.jump_hold_length, options.snapshot_interval) = (Some(60), Some(10));
     })
@@ -53,12 +63,20 @@ async fn accepted_purchase_counts_after_a_quorum_was_paused_across_the_close() {
     node.submit_transactions(&request).await.unwrap();
     sleep(Duration::from_millis((close_time_ms + 15_000 - get_unix_time_ms()).max(32_000))).await;
     let height = node.get_status().await.unwrap().height;
-    (1..4).for_each(|index| network.devnet.resume_node(index).unwrap());
+    for index in 1..4 {
+        if has_restart {
+            network.devnet.kill_node(index);
+            network.devnet.restart_node(index).unwrap();
+        } else {
+            network.devnet.resume_node(index).unwrap();
+        }
+    }
 
     let fetch_state = async || client.get_state().await.map(|state| state.value);
-    // The processes attest the pause, so only the time that their attestations take stays held.
+    // Of an attested pause, only the time that the attestations take stays held.
+    let min_held_ms = if has_restart { 30_000 } else { 0 };
     wait_for_value(fetch_state, |state| {
-        state.get_statement().timestamp_ms > state.get_confirmed_time_ms()
+        state.get_statement().timestamp_ms > state.get_confirmed_time_ms() + min_held_ms
     })
     .await;
     // Node 0 restarts from a snapshot that holds the jump.
