@@ -43,6 +43,8 @@ pub(crate) struct Disk {
     pub sync_count: u64,
     /// A fault, with the value of `write_count` at which it occurs.
     pub write_fault: Option<(u64, WriteFault)>,
+    /// The ID of the directory whose sync was the write at which [`WriteFault::Stop`] began.
+    pub interrupted_directory_id: Option<u64>,
     /// By directory ID.
     pub locks: BTreeMap<u64, Weak<()>>,
     pub damaged_inode_paths: Vec<PathBuf>,
@@ -71,6 +73,7 @@ impl Disk {
             write_count: 0,
             sync_count: 0,
             write_fault: None,
+            interrupted_directory_id: None,
             damaged_inode_paths: Vec::new(),
             locks: BTreeMap::new(),
             last_id: 0,

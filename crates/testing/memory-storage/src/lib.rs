@@ -77,7 +77,18 @@ impl MemoryFileSystem {
 
     /// Lets all writes succeed again, and keeps unsynced data, as the restart of a process does.
     pub fn clear_write_fault(&self) {
-        self.disk.lock().write_fault = None;
+        let mut disk = self.disk.lock();
+        (disk.write_fault, disk.interrupted_directory_id) = (None, None);
+    }
+
+    /// If [`Self::stop_at_write`] has interrupted the sync of a directory, returns a read-only view
+    /// without the change of that directory which preceded the sync.
+    pub fn view_without_interrupted_change(&self) -> Option<Self> {
+        let (disk, mut view) = (self.disk.lock(), Disk::new(0));
+        view.namespace = disk.namespace.copy_before_last_change(disk.interrupted_directory_id?)?;
+        view.damaged_inode_paths.clone_from(&disk.damaged_inode_paths);
+        view.write_fault = Some((0, WriteFault::Stop));
+        Some(Self { disk: Arc::new(Mutex::new(view)) })
     }
 
     /// Loses a random part of what is unsynced, and clears the write fault. Drop all open files first.
@@ -90,7 +101,7 @@ impl MemoryFileSystem {
     pub fn lose_power_with(&self, survival_probability: f64) {
         let disk = &mut *self.disk.lock();
         disk.namespace.lose_power(survival_probability, &mut disk.rng);
-        disk.write_fault = None;
+        (disk.write_fault, disk.interrupted_directory_id) = (None, None);
     }
 
     /// Flips one bit of the file at `path`, or overwrites one sector with zeros or random bytes.

@@ -123,6 +123,16 @@ impl Namespace {
         self.persist_changes(|change| change.iter().any(|((id, _), _)| *id == directory_id));
     }
 
+    /// Returns the namespace before its last change, if that is unsynced and in `directory_id`.
+    /// Both share their files.
+    pub fn copy_before_last_change(&self, directory_id: u64) -> Option<Self> {
+        let (last_change, changes) = self.unsynced_changes.split_last()?;
+        last_change.iter().find(|((id, _), _)| *id == directory_id)?;
+        let mut entries = self.durable_entries.clone();
+        changes.iter().for_each(|change| apply_change(&mut entries, change.clone()));
+        Some(Self { entries, ..Self::default() })
+    }
+
     /// Keeps each unsynced change and sector with `survival_probability`.
     pub fn lose_power(&mut self, survival_probability: f64, rng: &mut ChaCha8Rng) {
         self.persist_changes(|_| rng.random_bool(survival_probability));

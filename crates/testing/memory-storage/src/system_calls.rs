@@ -9,7 +9,7 @@ use dervanta_storage::{EntryKind, FileSystem, OpenFile, OpenMode};
 use parking_lot::MutexGuard;
 
 use crate::MemoryFileSystem;
-use crate::disk::Disk;
+use crate::disk::{Disk, WriteFault};
 use crate::file::MemoryFile;
 use crate::namespace::Entry;
 
@@ -110,7 +110,11 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        let mut disk = self.begin_write()?;
+        let mut disk = self.disk.lock();
+        if disk.write_fault == Some((disk.write_count, WriteFault::Stop)) {
+            disk.interrupted_directory_id = disk.namespace.find_directory(directory).ok();
+        }
+        disk.begin_write()?;
         let directory_id = disk.namespace.find_directory(directory)?;
         disk.sync_count += 1;
         disk.namespace.sync_directory(directory_id);

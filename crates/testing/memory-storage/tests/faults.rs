@@ -168,3 +168,24 @@ fn safety_log_keeps_every_synced_record() {
         OpenedSafetyLog::Corrupt { cause } => panic!("{cause}"),
     });
 }
+
+#[test]
+fn view_omits_only_a_rename_whose_sync_was_interrupted() {
+    let read_content =
+        |disk: &MemoryFileSystem| disk.get_path("/file").read_file().unwrap().unwrap();
+    let mut contents = Vec::new();
+    for write_count in 0.. {
+        let disk = MemoryFileSystem::new(0);
+        write_file_atomically(disk.get_path("/file"), b"old", 0o600).unwrap();
+        disk.stop_at_write(write_count);
+        let is_complete = write_file_atomically(disk.get_path("/file"), b"new", 0o600).is_ok();
+        let view = disk.view_without_interrupted_change();
+        contents.extend(view.map(|view| [read_content(&disk), read_content(&view)]));
+        disk.lose_power();
+        assert!(disk.view_without_interrupted_change().is_none());
+        if is_complete {
+            break;
+        }
+    }
+    assert_eq!(contents, [[b"new", b"old"]]);
+}

@@ -47,7 +47,24 @@ pub(crate) struct Inventory {
 impl Inventory {
     /// Fails if `disk` holds a record that is not in `chain`, or has lost one that it must retain.
     /// Records above `tip_height` may be unsynced, so only those that were due before are required.
+    ///
+    /// If the power has failed in the sync of a rename, the new records are read without that rename.
     pub fn check_disk(
+        &mut self,
+        validator: ValidatorId,
+        disk: &MemoryFileSystem,
+        chain: &ReferenceChain,
+        tip_height: Height,
+    ) -> Result<(), Violation> {
+        let Some(view) = disk.view_without_interrupted_change() else {
+            return self.check_records(validator, disk, chain, tip_height);
+        };
+        self.check_records(validator, &view, chain, tip_height)?;
+        self.check_records(validator, disk, chain, Height(0))
+    }
+
+    /// Performs [`Self::check_disk`] on the visible files of `disk`.
+    fn check_records(
         &mut self,
         validator: ValidatorId,
         disk: &MemoryFileSystem,

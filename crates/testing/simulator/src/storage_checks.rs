@@ -25,28 +25,13 @@ impl Simulation {
     }
 
     /// Records what a process that is about to end has shown to clients.
-    pub(crate) fn record_served_data(
-        &mut self,
-        index: NodeIndex,
-        is_power_lost: bool,
-    ) -> Result<(), Violation> {
+    pub(crate) fn record_served_data(&mut self, index: NodeIndex) -> Result<(), Violation> {
         let node = &mut self.nodes[index];
         if let Some(chain) = node.get_chain() {
             node.inventory.served_heights = read_served_heights(&chain.create_backend());
             node.height = node.inventory.served_heights.executed;
         }
-        // An interrupted repair is visible before it is durable, and the node still lists it as a gap.
-        // If it survives the power loss, the check after that requires it.
-        let chain = node.get_chain().filter(|_| is_power_lost);
-        let gaps = chain.map(|chain| chain.stored.list_block_gaps()).unwrap_or_default();
-        let due_records = node.inventory.records.clone();
-        self.check_disk(index)?;
-        self.nodes[index].inventory.records.retain(|key @ (log, height)| {
-            *log != "blocks"
-                || due_records.contains(key)
-                || !gaps.iter().any(|gap| gap.contains(&height.0))
-        });
-        Ok(())
+        self.check_disk(index)
     }
 
     /// Checks a node that has just started. On an undamaged disk it serves all that it did before.

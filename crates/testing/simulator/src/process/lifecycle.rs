@@ -187,7 +187,7 @@ impl Simulation {
         index: NodeIndex,
         is_power_lost: bool,
     ) -> Result<(), Violation> {
-        self.record_served_data(index, is_power_lost)?;
+        self.record_served_data(index)?;
         let node = &mut self.nodes[index];
         // A destructor must not reach the disk.
         node.get_disks().into_iter().for_each(|disk| disk.stop_at_write(0));

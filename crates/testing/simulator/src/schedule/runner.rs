@@ -15,6 +15,8 @@ use crate::{Random, Statistics, Violation};
 pub const FIRST_REAL_KEY_SEED: u64 = 1_000_000_000;
 /// Schedules from this seed on concentrate on storage, clocks, checkpoints and synchronization.
 pub const FIRST_STORAGE_SEED: u64 = 2_000_000_000;
+/// Storage schedules from this seed on start at protocol version 4.
+pub const FIRST_VERSION_4_STORAGE_SEED: u64 = 3_000_000_000;
 
 /// The schedule of `seed` broke a property.
 #[derive(Debug, thiserror::Error)]
@@ -56,7 +58,10 @@ pub fn run_schedule(seed: u64, is_tracing: bool) -> Result<Statistics, ScheduleF
     report_seed_on_panic(Some(seed));
     let random = Random::seed_from_u64(seed);
     let result = match seed >= FIRST_STORAGE_SEED {
-        true => Schedule::run_storage_schedule(random, is_tracing),
+        true => {
+            let genesis_version = (seed >= FIRST_VERSION_4_STORAGE_SEED).then_some(4);
+            Schedule::run_storage_schedule(random, genesis_version, is_tracing)
+        }
         false => Schedule::generate(random, seed >= FIRST_REAL_KEY_SEED, is_tracing)
             .run_faults_and_recovery(),
     };

@@ -26,12 +26,15 @@ const SHORT_EVIDENCE_PERIOD: u64 = 48;
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Schedule {
+    /// Without a `genesis_version`, the seed selects the protocol version of the genesis.
     pub(super) fn run_storage_schedule(
         mut random: Random,
+        genesis_version: Option<u32>,
         is_tracing: bool,
     ) -> Result<Statistics, Violation> {
         let has_forgers = random.random_bool(0.15);
-        let config = SimulationConfig { is_tracing, ..sample_config(has_forgers, &mut random) };
+        let mut config = SimulationConfig { is_tracing, ..sample_config(has_forgers, &mut random) };
+        config.protocol_version = genesis_version.unwrap_or(config.protocol_version);
         let mut schedule = Self::start(&config, random);
         // A log prunes whole segments of 32 heights.
         let height = Height(schedule.random.random_range(0..if has_forgers { 12 } else { 70 }));

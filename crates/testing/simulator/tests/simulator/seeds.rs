@@ -1,6 +1,9 @@
 //! The fixed set of random schedules.
 
-use dervanta_simulator::{FIRST_REAL_KEY_SEED, FIRST_STORAGE_SEED, run_schedule, run_schedules};
+use dervanta_simulator::{
+    FIRST_REAL_KEY_SEED, FIRST_STORAGE_SEED, FIRST_VERSION_4_STORAGE_SEED, run_schedule,
+    run_schedules,
+};
 use dervanta_types::Operation;
 use utoipa::PartialSchema;
 use utoipa::openapi::{RefOr, Schema};
@@ -10,6 +13,7 @@ use crate::support::TestResult;
 const SCHEDULE_COUNT: u64 = 5000;
 const REAL_KEY_SCHEDULE_COUNT: u64 = 16;
 const STORAGE_SCHEDULE_COUNT: u64 = 200;
+const VERSION_4_SCHEDULE_COUNT: u64 = 120;
 
 /// The lower bounds fail if a change to the generator makes the schedules trivial.
 #[test]
@@ -46,6 +50,18 @@ fn storage_schedules_serve_nothing_forged_delete_nothing_intact_and_resume() -> 
     let is_unused = |index: &usize| statistics.applied_operations >> index & 1 == 0;
     let unused_indices = Vec::from_iter((0..variants.items.len()).filter(is_unused));
     assert!(unused_indices.is_empty(), "the workload lacks the operations {unused_indices:?}");
+    Ok(())
+}
+
+#[test]
+fn storage_schedules_from_protocol_version_4_pass() -> TestResult {
+    let end_seed = FIRST_VERSION_4_STORAGE_SEED + VERSION_4_SCHEDULE_COUNT;
+    let statistics = run_schedules(FIRST_VERSION_4_STORAGE_SEED..end_seed, Err)?;
+    assert!(statistics.write_fault_count > VERSION_4_SCHEDULE_COUNT / 2, "{statistics:?}");
+    assert!(statistics.damaged_record_count > VERSION_4_SCHEDULE_COUNT * 10, "{statistics:?}");
+    assert!(statistics.forged_block_count > VERSION_4_SCHEDULE_COUNT, "{statistics:?}");
+    assert!(statistics.snapshot_count > VERSION_4_SCHEDULE_COUNT / 10, "{statistics:?}");
+    assert!(statistics.activation_count > VERSION_4_SCHEDULE_COUNT / 10, "{statistics:?}");
     Ok(())
 }
 
