@@ -63,3 +63,7 @@ A delay of 500 ms on every lane message, instead of on pushes only, multiplied t
 4. Send retried votes to connected aggregators, with an exponential backoff for the others. A peer that reconnects already gets the vote at once.
 5. Have two aggregators of each row serve each volunteer collector, and lengthen the volunteer period as a stall lasts. Both weaken the defence against chosen victims, so its tests must pass unchanged.
 6. Scale the interval between diagnosis queries with the number of validators, as for scrapes.
+
+## Question for a cluster
+
+960 validators do not stall on hosts whose links have room. Do they, if each host's packet rate is limited to about twice its healthy rate, as it was at 10,000? Which timeout then closes the links, and which of the fixes ends the stall? One machine cannot answer that, since it lacks the CPU time for 960 validators.
