@@ -29,7 +29,7 @@ pub struct Config {
 /// The timers of a connection.
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
-    /// Limit for a dial or an inbound handshake.
+    /// Limit for each of the two round trips of a dial, and for an inbound handshake.
     pub handshake: Duration,
     /// Time without inbound traffic after which a connection that is in use is pinged.
     pub keepalive: Duration,

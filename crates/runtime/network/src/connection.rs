@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Priority,
+    Priority, Timeouts,
     conditions::DelayLine,
     error::ConnectionError,
     frame::{Frame, Ping},
@@ -33,6 +33,8 @@ const MAX_READS_PER_POLL: usize = 4;
 /// The idle timeout of a connection that only carries a measurement. Thousands of nodes can measure
 /// the same peer.
 const MEASUREMENT_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// See [`Connection::extend_timeouts`].
+const TIMEOUT_EXTENSION_FACTOR: u32 = 4;
 
 /// The inputs of one poll of a link, and the earliest deadline that the poll has found.
 pub(crate) struct PollState<'a> {
@@ -69,6 +71,8 @@ pub(crate) struct Connection {
     /// Receives the round trip of the ping in flight.
     pong_sender: Option<oneshot::Sender<Duration>>,
     closing_since: Option<Instant>,
+    /// See [`Self::extend_timeouts`].
+    extension_expiry: Option<Instant>,
     is_read_closed: bool,
     is_write_closed: bool,
     pub remote: Remote,
@@ -89,7 +93,7 @@ impl Connection {
         let emulated_delay =
             shared.emulator.as_ref().map(|emulator| emulator.sample_round_trip(session.remote.id));
         let round_trip = session.round_trip + emulated_delay.unwrap_or_default();
-        session.stream.set_round_trip(round_trip);
+        session.stream.set_acknowledgement_timeout(round_trip, 1);
         let liveness = Liveness::new(shared.start_time, now);
         Self {
             shared,
@@ -102,6 +106,7 @@ impl Connection {
             last_sent_at: now,
             pong_sender: None,
             closing_since: None,
+            extension_expiry: None,
             is_read_closed: false,
             is_write_closed: false,
             remote: session.remote,
@@ -119,6 +124,21 @@ impl Connection {
         self.liveness.is_ping_due |= now >= self.last_sent_at + self.shared.timeouts.idle / 2;
     }
 
+    /// Multiplies the timeouts that detect a dead peer, until `expiry`.
+    pub fn extend_timeouts(&mut self, expiry: Instant) {
+        self.extension_expiry = Some(expiry);
+        self.update_acknowledgement_timeout();
+    }
+
+    fn get_timeout_factor(&self) -> u32 {
+        self.extension_expiry.map_or(1, |_| TIMEOUT_EXTENSION_FACTOR)
+    }
+
+    fn update_acknowledgement_timeout(&self) {
+        let round_trip = self.round_trip.get_estimate();
+        self.stream.set_acknowledgement_timeout(round_trip, self.get_timeout_factor());
+    }
+
     pub fn start_closing(&mut self, now: Instant) {
         self.closing_since.get_or_insert(now);
     }
@@ -134,6 +154,9 @@ impl Connection {
         state: &mut PollState<'_>,
         rate_limiter: &mut RateLimiter,
     ) -> Poll<Result<(), ConnectionError>> {
+        if self.extension_expiry.take_if(|expiry| *expiry <= state.now).is_some() {
+            self.update_acknowledgement_timeout();
+        }
         // Reading precedes the timeouts, so that a local stall is not attributed to the peer.
         if !state.is_blocked {
             self.read_frames(context, state, rate_limiter)?;
@@ -173,8 +196,9 @@ impl Connection {
         }
         let is_initiator = !self.remote.is_initiator;
         let probe_factor = state.is_persistent.then(|| self.shared.probe_factor.load(Relaxed));
+        let timeouts = Timeouts { ping: timeouts.ping * self.get_timeout_factor(), ..*timeouts };
         let deadline =
-            self.liveness.handle_time(timeouts, probe_factor, is_initiator, state.now)?;
+            self.liveness.handle_time(&timeouts, probe_factor, is_initiator, state.now)?;
         state.add_deadline(deadline);
         let idle_timeout =
             if self.is_measurement_only { MEASUREMENT_IDLE_TIMEOUT } else { timeouts.idle };
@@ -243,9 +267,8 @@ impl Connection {
             counters.bytes_received.add(byte_count);
             rate_limiter.record_transfer(byte_count as u32, frame_count, now);
             self.liveness.record_receive(now);
-            let round_trip = self.round_trip.get_estimate();
-            if round_trip != old_round_trip && !self.is_closing() {
-                self.stream.set_round_trip(round_trip);
+            if self.round_trip.get_estimate() != old_round_trip && !self.is_closing() {
+                self.update_acknowledgement_timeout();
             }
             if byte_count == 0 {
                 self.is_read_closed = true;

@@ -71,10 +71,13 @@ pub(crate) async fn dial_peer(
     id: PeerId,
     failure_count: usize,
 ) -> Result<Session, ConnectionError> {
+    let peer = shared.address_book.read().get_dial_target(id, failure_count).cloned();
+    let peer = peer.ok_or(ConnectionError::UnknownPeer(id))?;
+    // Each of the two round trips has its own timeout, like the responder's one. A dial then
+    // succeeds on any path on which a ping does.
+    let request = send_request(shared, id, &peer, failure_count == 0);
+    let (mut socket, mut noise) = apply_timeout(shared, request).await?;
     apply_timeout(shared, async {
-        let peer = shared.address_book.read().get_dial_target(id, failure_count).cloned();
-        let peer = peer.ok_or(ConnectionError::UnknownPeer(id))?;
-        let (mut socket, mut noise) = send_request(shared, id, &peer, failure_count == 0).await?;
         let start_time = Instant::now();
         let mut response = [0; RESPONSE_BYTES];
         socket.read_exact(&mut response).await?;

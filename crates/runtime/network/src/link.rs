@@ -18,7 +18,7 @@ use crate::{
     error::ConnectionError,
     handshake::{dial_back, dial_peer},
     rate_limit::{Rate, RateLimiter},
-    session::{Remote, Session},
+    session::{Incarnation, Remote, Session},
     shared::{Inbox, Shared},
 };
 
@@ -27,6 +27,8 @@ const MIN_DIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_DIAL_BACKOFF: Duration = Duration::from_secs(2);
 /// An unneeded link lives this long, so that its backoff and rate limit span reconnections.
 const LINGER_DURATION: Duration = Duration::from_secs(5);
+/// Time for which a link has extended timeouts after it has lost a connection to a running peer.
+const TIMEOUT_EXTENSION_DURATION: Duration = Duration::from_mins(2);
 const MAX_CLOSING_CONNECTIONS: usize = 4;
 
 type Dial<T> = Pin<Box<dyn Future<Output = Result<T, ConnectionError>> + Send>>;
@@ -37,6 +39,10 @@ pub(crate) struct Link {
     inbox: Arc<Mutex<Inbox>>,
     /// The only connection that takes messages from the queue. It excludes `dial`.
     active: Option<Connection>,
+    /// The peer's incarnation on the last connection that failed, until the next is established.
+    lost_incarnation: Option<Incarnation>,
+    /// Until then, new connections have extended timeouts.
+    extension_expiry: Option<Instant>,
     closing: Vec<Connection>,
     dial: Option<Dial<Session>>,
     /// The dial that the peer has requested.
@@ -65,6 +71,8 @@ impl Link {
             peer,
             inbox,
             active: None,
+            lost_incarnation: None,
+            extension_expiry: None,
             closing: Vec::new(),
             dial: None,
             requested_dial: None,
@@ -132,6 +140,18 @@ impl Link {
         if self.active.as_ref().is_some_and(|active| self.is_preferred(active, remote, now)) {
             return self.close_connection(connection, now);
         }
+        // The peer has been running, so congestion may have ended the last connection, and would
+        // end this one too. Redials add to the congestion only if a node has many links.
+        let replaced = self.active.as_ref().filter(|old| !self.is_simultaneous(old, remote, now));
+        let lost_incarnation = replaced.map(|old| old.remote.incarnation);
+        if take(&mut self.lost_incarnation).or(lost_incarnation) == Some(remote.incarnation)
+            && self.shared.probe_factor.load(Relaxed) > 1
+        {
+            self.extension_expiry = Some(now + TIMEOUT_EXTENSION_DURATION);
+        }
+        if let Some(expiry) = self.extension_expiry {
+            connection.extend_timeouts(expiry);
+        }
         // The connection to a previous incarnation is dead, and the caller must learn of that.
         if self.active.as_ref().is_some_and(|old| old.remote.incarnation != remote.incarnation) {
             self.take_active();
@@ -147,10 +167,14 @@ impl Link {
     /// both ends keep the one that the lower key initiated. In every other case the peer dialed
     /// because it no longer has `active`.
     fn is_preferred(&self, active: &Connection, newer: Remote, now: Instant) -> bool {
-        let is_simultaneous = active.remote.incarnation == newer.incarnation
+        self.is_simultaneous(active, newer, now)
+            && active.remote.is_initiator == (newer.key < self.shared.identity.key)
+    }
+
+    fn is_simultaneous(&self, active: &Connection, newer: Remote, now: Instant) -> bool {
+        active.remote.incarnation == newer.incarnation
             && active.remote.is_initiator != newer.is_initiator
-            && now < active.established_at + self.shared.timeouts.handshake;
-        is_simultaneous && active.remote.is_initiator == (newer.key < self.shared.identity.key)
+            && now < active.established_at + self.shared.timeouts.handshake
     }
 
     fn take_active(&mut self) -> Option<Connection> {
@@ -179,6 +203,7 @@ impl Link {
         }
         let Some(active) = &mut self.active else { return };
         if !poll_is_open(active) {
+            self.lost_incarnation = (!active.is_closing()).then_some(active.remote.incarnation);
             self.take_active();
         } else if active.is_closing()
             && let Some(connection) = self.take_active()

@@ -112,8 +112,8 @@ impl RecordStream {
     }
 
     /// Adapts the detection of a dead peer to `round_trip`.
-    pub fn set_round_trip(&self, round_trip: Duration) {
-        set_acknowledgement_timeout(&self.socket, round_trip);
+    pub fn set_acknowledgement_timeout(&self, round_trip: Duration, factor: u32) {
+        set_acknowledgement_timeout(&self.socket, round_trip, factor);
     }
 
     pub fn read_tcp_status(&self) -> TcpStatus {

@@ -69,18 +69,18 @@ pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
 }
 
 /// Detects a dead machine by the bytes that it does not acknowledge, between rare pings. The timeout
-/// allows at least seven retransmissions.
+/// allows at least seven retransmissions, and is multiplied by `factor`.
 #[cfg(target_os = "linux")]
-pub(crate) fn set_acknowledgement_timeout(stream: &TcpStream, round_trip: Duration) {
+pub(crate) fn set_acknowledgement_timeout(stream: &TcpStream, round_trip: Duration, factor: u32) {
     const BASE_TIMEOUT: Duration = Duration::from_secs(2);
     const ROUND_TRIP_COUNT: u32 = 10;
     const MAX_TIMEOUT: Duration = Duration::from_secs(10);
     let timeout = MAX_TIMEOUT.min(BASE_TIMEOUT + round_trip * ROUND_TRIP_COUNT);
-    let _ = socket2::SockRef::from(stream).set_tcp_user_timeout(Some(timeout));
+    let _ = socket2::SockRef::from(stream).set_tcp_user_timeout(Some(timeout * factor));
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn set_acknowledgement_timeout(_stream: &TcpStream, _round_trip: Duration) {}
+pub(crate) fn set_acknowledgement_timeout(_: &TcpStream, _round_trip: Duration, _factor: u32) {}
 
 /// Reads `TCP_INFO`. A field that the kernel does not implement is zero.
 #[cfg(target_os = "linux")]

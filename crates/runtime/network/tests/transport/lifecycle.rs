@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_network::*;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
 
@@ -153,4 +153,24 @@ async fn dials_internal_addresses_if_only_peers_outside_the_validator_set_are_pu
     node.network.set_validators(vec![node.id, peer.id]);
     node.send_number(peer.id, 1);
     assert_eq!(peer.wait_for_numbers(1).await, [1]);
+}
+
+/// A busy machine can only lengthen the measured time.
+#[tokio::test]
+async fn node_with_many_links_extends_the_timeout_of_one_that_was_lost_to_a_running_peer() {
+    let cluster = Cluster::new(2);
+    let node = Node::start(cluster.create_config(0), SHORT_TIMEOUTS).await;
+    let peer_timeouts = Timeouts { idle: LONG_DURATION, ping: LONG_DURATION, ..SHORT_TIMEOUTS };
+    let peer = Node::start(cluster.create_config(1), peer_timeouts).await;
+    node.network.set_persistent_peers((1..=33).map(PeerId).collect());
+    node.wait_for_link_changes(&[true]).await;
+    peer.network.set_blocked_peers(vec![node.id]);
+    node.wait_for_link_changes(&[true, false]).await;
+
+    let heal_time = Instant::now();
+    peer.network.set_blocked_peers(Vec::new());
+    node.wait_for_link_changes(&[true, false, true]).await;
+    peer.network.set_blocked_peers(vec![node.id]);
+    node.wait_for_link_changes(&[true, false, true, false]).await;
+    assert!(heal_time.elapsed() >= 4 * SHORT_TIMEOUTS.ping, "{:?}", heal_time.elapsed());
 }
