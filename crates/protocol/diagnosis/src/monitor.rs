@@ -16,17 +16,23 @@ use super::lane_check::LaneCheck;
 use super::link_scores::list_grid_neighbours;
 use super::message::{CollectorReport, DiagnosisMessage};
 use super::neighbours::Neighbours;
-use super::query::{Query, QueryPoll};
+use super::query::{MAX_BATCH_SIZE, Query, QueryPoll};
 use super::responder::{Responder, WINDOW_DURATION};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// Upper bound on the wait for the answers to one batch, which includes a dial.
 const MAX_QUERY_TIMEOUT: Duration = Duration::from_secs(2);
-/// The interval between queries for metrics is this times the number of validators, so a collector
-/// gets about 10 a second if every validator is scraped, whatever the size of the network.
+/// See [`compute_scrape_interval`].
 const SCRAPE_INTERVAL_PER_VALIDATOR: Duration = Duration::from_millis(100);
 /// A neighbour's report that it cannot vote lasts this many query intervals. It repeats it in each.
 const ANNOUNCEMENT_LIFETIME_FACTOR: u32 = 3;
+
+/// Returns the interval between a node's queries for metrics. One query can dial every validator.
+/// If all are scraped, they together make at most 10 queries and 10 full batches of dials a second.
+pub(super) fn compute_scrape_interval(validator_count: usize) -> Duration {
+    let batch_count = validator_count.div_ceil(MAX_BATCH_SIZE);
+    SCRAPE_INTERVAL_PER_VALIDATOR.saturating_mul((validator_count * batch_count) as u32)
+}
 
 /// Who has read the diagnosis of a pause. Without a reader, a node asks no collector.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -217,7 +223,7 @@ impl Monitor {
         host: &HostStatus,
         mut diagnosis: DiagnosisResponse,
     ) -> DiagnosisUpdate {
-        let scrape_interval = SCRAPE_INTERVAL_PER_VALIDATOR * host.validators.len() as u32;
+        let scrape_interval = compute_scrape_interval(host.validators.len());
         let mut stall = (self.stall.take().filter(|stall| stall.height == progress.height))
             .unwrap_or_else(|| Stall {
                 height: progress.height,

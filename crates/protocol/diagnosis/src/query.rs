@@ -19,7 +19,7 @@ use super::message::{CollectorReport, DiagnosisMessage, LinkReport};
 
 /// Signers of each step in the first batch. Each later batch has twice as many, up to the maximum.
 pub(super) const FIRST_BATCH_SIZE: usize = 128;
-const MAX_BATCH_SIZE: usize = 512;
+pub(super) const MAX_BATCH_SIZE: usize = 512;
 
 pub(super) struct Query {
     height: Height,

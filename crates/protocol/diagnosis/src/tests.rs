@@ -574,3 +574,12 @@ fn names_the_clocks_of_the_quorum_if_the_tip_is_in_the_future() {
     assert!(diagnosis.message.contains("a quorum has finalized blocks with wrong clocks"));
     assert!(diagnosis.advice.unwrap().contains("the validators must correct theirs"));
 }
+
+#[test]
+fn scrapes_of_all_validators_cause_a_bounded_rate_of_dials() {
+    for validator_count in [4, 100, 960, 10_000, 100_000] {
+        let interval = crate::monitor::compute_scrape_interval(validator_count);
+        let dials_per_second = (validator_count as f64).powi(2) / interval.as_secs_f64();
+        assert!(dials_per_second <= 5120.0, "{dials_per_second} among {validator_count}");
+    }
+}
