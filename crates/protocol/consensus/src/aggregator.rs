@@ -10,7 +10,7 @@ use dervanta_types::{Bitmap, Conflict, Evidence, Vote, VoteKind};
 
 use crate::environment::Environment;
 use crate::roles::VoteRoles;
-use crate::{Action, Grid, Message, ValidatorSet};
+use crate::{Action, Grid, Message, ValidatorSet, backoff};
 
 /// Fewer new votes are not worth a report before the aggregation interval ends.
 const MIN_EARLY_REPORT_COUNT: usize = 8;
@@ -165,8 +165,7 @@ impl Aggregator {
             // Every former volunteer would otherwise dial each new volunteer collector.
             let is_due = tally.is_sum_valid && (has_grown || aggregators.contains(env.local_id));
             let Some(signature) = tally.verified_sum.filter(|_| is_due) else { continue };
-            let interval = env.timing.retry_interval * period;
-            let attempt = tally.retry.poll_attempt(&mut env.clock, interval);
+            let attempt = backoff::poll_attempt(env, &mut tally.retry, period);
             let attempt = attempt.or(has_grown.then(|| tally.retry.get_attempt()));
             let recipients = collectors.list_due_ids(attempt);
             if !recipients.is_empty() {

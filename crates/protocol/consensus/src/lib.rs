@@ -10,6 +10,7 @@
 
 mod aggregate_search;
 mod aggregator;
+mod backoff;
 mod catch_up;
 mod certifier;
 mod collector;

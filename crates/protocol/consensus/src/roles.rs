@@ -20,7 +20,7 @@ const SECTOR_POOL_SIZE: usize = 16;
 pub(crate) const AGGREGATOR_COUNT: usize = 6;
 /// Retries add one of this many further sets of recipients. With 30% faulty, 32 collectors are all
 /// faulty with probability 2^-55, which is about the chance that a group cannot sign.
-const BACKUP_SET_COUNT: usize = 3;
+pub(crate) const BACKUP_SET_COUNT: usize = 3;
 
 pub(crate) fn sample_validators(
     seed: Hash,

@@ -59,6 +59,11 @@ impl Suspicion {
         self.wait_start_time.is_some_and(|time| now >= time + duration)
     }
 
+    /// Returns for how long the oldest share or vote has been unanswered.
+    pub fn get_wait(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.wait_start_time.unwrap_or(now))
+    }
+
     /// Returns the wait after which a share or vote is overdue.
     pub fn get_timeout(&self, timing: &Timing) -> Duration {
         let period = timing.volunteer_period;

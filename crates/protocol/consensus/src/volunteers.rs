@@ -11,11 +11,16 @@ use dervanta_types::{Height, ValidatorId};
 
 use crate::environment::Environment;
 use crate::suspicion::Suspicion;
-use crate::{CollectorOffer, Message, Recipients};
+use crate::{CollectorOffer, Message, Recipients, backoff};
 
 /// Mean number of a group's members whose ticket for one period qualifies. With 30% faulty, one
 /// period in 16 has no correct volunteer.
 pub(crate) const EXPECTED_COLLECTOR_COUNT: usize = 4;
+
+/// Periods follow the wall clock, on which nodes agree even after restarts during a pause.
+pub(crate) fn get_period(env: &Environment) -> u64 {
+    env.clock.get_unix_ms() / env.timing.volunteer_period.as_millis() as u64
+}
 
 struct HeldOffer {
     period: u64,
@@ -66,6 +71,11 @@ impl Volunteers {
             && (self.collector_draws.entry(group_height).or_default())
                 .poll_attempt(&mut env.clock, env.timing.volunteer_period)
                 .is_some()
+            && self.is_period_used(env, get_period(env))
+    }
+
+    fn is_period_used(&self, env: &Environment, period: u64) -> bool {
+        backoff::has_volunteers(env, self.suspicion.get_wait(env.clock.get_time()), period)
     }
 
     /// Offers to aggregate the local row. On average one validator does so for each silent primary,
@@ -76,6 +86,7 @@ impl Volunteers {
         if other_count == 0
             || !self.suspects_primaries(env)
             || self.aggregator_draw.poll_attempt(&mut env.clock, period).is_none()
+            || !self.is_period_used(env, get_period(env))
         {
             return;
         }
@@ -118,9 +129,11 @@ impl Volunteers {
     }
 
     /// Returns the volunteers in the group of `group_height`.
-    pub fn list_collectors(&self, group_height: Height) -> Vec<ValidatorId> {
-        let keys = self.collector_offers.keys();
-        keys.filter(|(height, _)| *height == group_height).map(|&(_, id)| id).collect()
+    pub fn list_collectors(&self, env: &Environment, group_height: Height) -> Vec<ValidatorId> {
+        let offers = self.collector_offers.iter().filter(|((height, _), held)| {
+            *height == group_height && self.is_period_used(env, held.period)
+        });
+        offers.map(|(&(_, id), _)| id).collect()
     }
 
     /// Returns the volunteers in the local row. They have no tickets, so they count only during a

@@ -11,7 +11,7 @@ use super::round::{Round, Selection};
 use crate::environment::Environment;
 use crate::roles::{GroupRoles, VoteRoles};
 use crate::slots::Slots;
-use crate::{Action, Artifact, CombineResult, Message, Notarization, Route, Subject};
+use crate::{Action, Artifact, CombineResult, Message, Notarization, Route, Subject, backoff};
 
 impl Round {
     /// Returns the group that signs `subject` and the message that it signs, unless the signature
@@ -88,7 +88,7 @@ impl Replica {
             let delay = env.timing.network_delay * u32::from(may_be_behind);
             let retry = (self.share_retries.entry(subject))
                 .or_insert_with(|| Retry::start_at(env.clock.get_time() + delay));
-            let attempt = retry.poll_attempt(&mut env.clock, env.timing.retry_interval);
+            let attempt = backoff::poll_attempt(env, retry, 1);
             let collectors = roles.collectors.list_due_ids(attempt);
             if !collectors.is_empty()
                 && let Some(share) = roles.group.keys.sign_share(&message)

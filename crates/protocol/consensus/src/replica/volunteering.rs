@@ -8,16 +8,11 @@ use super::dispatch::Verdict;
 use super::round::Round;
 use crate::environment::Environment;
 use crate::roles::COLLECTOR_COUNT;
-use crate::volunteers::EXPECTED_COLLECTOR_COUNT;
+use crate::volunteers::{EXPECTED_COLLECTOR_COUNT, get_period};
 use crate::{Artifact, CollectorOffer, GroupRoles, TicketInput, TicketRole};
 
 /// The periods of two correct nodes differ by the clock tolerance and the time of a broadcast.
 const MAX_PERIOD_DISTANCE: u64 = 2;
-
-/// Periods follow the wall clock, on which nodes agree even after restarts during a pause.
-fn get_period(env: &Environment) -> u64 {
-    env.clock.get_unix_ms() / env.timing.volunteer_period.as_millis() as u64
-}
 
 impl Round {
     /// Returns the roles of the group of `group_height`, and the input of its tickets in `period`.
@@ -72,13 +67,19 @@ impl Replica {
             self.offer_collection(height);
         }
         let (env, round, volunteers) = (&mut self.env, &mut self.round, &mut self.volunteers);
-        round.parent_roles.collectors.set_volunteers(volunteers.list_collectors(parent_height));
+        round
+            .parent_roles
+            .collectors
+            .set_volunteers(volunteers.list_collectors(env, parent_height));
         if let Some(selection) = &mut round.selection {
             let vote_roles = &mut selection.vote_roles;
             volunteers.offer_aggregation(env, &vote_roles.aggregators);
             vote_roles.aggregators.set_volunteers(volunteers.list_aggregators(env));
-            vote_roles.collectors.set_volunteers(volunteers.list_collectors(height));
-            selection.group_roles.collectors.set_volunteers(volunteers.list_collectors(height));
+            vote_roles.collectors.set_volunteers(volunteers.list_collectors(env, height));
+            selection
+                .group_roles
+                .collectors
+                .set_volunteers(volunteers.list_collectors(env, height));
         }
     }
 

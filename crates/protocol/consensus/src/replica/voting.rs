@@ -15,7 +15,7 @@ use super::round::{Round, Selection};
 use crate::roles::SenderClass;
 use crate::safety::HeightSafety;
 use crate::slots::Slots;
-use crate::{Action, Artifact, Grid, GroupSignature, Message, Notarization, SafetyRecord};
+use crate::{Action, Artifact, Grid, GroupSignature, Message, Notarization, SafetyRecord, backoff};
 
 /// Returns whether a certificate of `vote` would still advance the height: a prepare or skip in
 /// the current view, or a commit in the view that has just ended.
@@ -116,7 +116,7 @@ impl Replica {
                 continue;
             }
             let retry = round.vote_retries.entry(vote).or_default();
-            let attempt = retry.poll_attempt(&mut env.clock, env.timing.retry_interval);
+            let attempt = backoff::poll_attempt(env, retry, 1);
             let mut aggregators = selection.vote_roles.aggregators.list_due_ids(attempt);
             aggregators.extend(reconnected_aggregators.iter().filter(|_| attempt.is_none()));
             let collectors = direct_column

@@ -1,4 +1,4 @@
-//! The messages and dials of a height that gets no certificate. Each test fails at its last assertion.
+//! The messages and dials of a height that gets no certificate.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -44,8 +44,7 @@ fn list_recipients(
 
 /// The transport dials for each such vote after at most 2 s, and otherwise backs off to 14 s.
 #[test]
-#[should_panic(expected = "known issue: votes to disconnected aggregators have no backoff")]
-fn known_issue_votes_to_disconnected_aggregators_have_no_backoff() {
+fn votes_to_disconnected_aggregators_back_off() {
     let local_id = find_plain_voter();
     let mut host = start_voter(local_id);
     // With no row peer at all, the votes would also go to the collectors.
@@ -60,15 +59,13 @@ fn known_issue_votes_to_disconnected_aggregators_have_no_backoff() {
     assert_ne!(last_count, 0);
     assert!(
         2 * last_count <= first_count,
-        "known issue: votes to disconnected aggregators have no backoff: {last_count} in the last \
-         15 s of a minute, expected at most half of the {first_count} in the first"
+        "{last_count} votes in the last 15 s of a minute, expected at most half of the {first_count} in the first"
     );
 }
 
 /// Each recipient costs a dial. At 10,000 validators, 600 primary aggregators do the same.
 #[test]
-#[should_panic(expected = "known issue: an aggregator dials every volunteer collector")]
-fn known_issue_aggregator_dials_every_volunteer_collector() {
+fn aggregator_dials_fewer_volunteer_collectors_in_a_long_wait() {
     let local_id = get_vote_roles(ValidatorId(10)).aggregators.get_primary_ids()[0];
     let (mut host, collectors) = (start_voter(local_id), get_vote_roles(local_id).collectors);
     let (mut volunteer_ids, mut dialled_ids) = (BTreeSet::new(), BTreeSet::new());
@@ -91,10 +88,19 @@ fn known_issue_aggregator_dials_every_volunteer_collector() {
     let (volunteer_count, dial_count) =
         (volunteer_ids.len(), volunteer_ids.intersection(&dialled_ids).count());
     assert_ne!(dial_count, 0);
-    // With two of a row's six primaries for each volunteer, the bound would hold.
     assert!(
         2 * dial_count <= volunteer_count,
-        "known issue: an aggregator dials every volunteer collector: {dial_count} in 30 s, \
-         expected at most half of {volunteer_count}"
+        "{dial_count} dials in 30 s, expected at most half of {volunteer_count}"
     );
+}
+
+#[test]
+fn primary_aggregator_offers_in_every_fourth_period_of_a_long_wait() {
+    let local_id = get_vote_roles(ValidatorId(10)).aggregators.get_primary_ids()[0];
+    let (mut host, peer) = (start_voter(local_id), list_row_peers(local_id)[0]);
+    let offer_counts = [6, 2, 40].map(|second_count| {
+        let is_offer = |sent: &Message| matches!(sent, Message::AggregatorOffer);
+        list_recipients(&mut host, second_count, is_offer).iter().filter(|&&id| id == peer).count()
+    });
+    assert_eq!([offer_counts[0], offer_counts[2]], [5, 10]);
 }
