@@ -20,4 +20,22 @@ The median height of the neighbours was not enough. With 198 neighbours, each re
 
 ## Cost and limits
 
-While two thirds of the validators are down, the rest refuse purchases that would have counted after a short pause. No node can tell that from being cut off. A node also accepts purchases in the first seconds of being cut off, before it can notice. A group that is cut off together accepts them until its dead links time out: `known_issue_isolated_group_accepts_purchases_until_its_links_time_out`.
+While two thirds of the validators are down, the rest refuse purchases that would have counted after a short pause. No node can tell that from being cut off. A node also accepts purchases in the first seconds of being cut off, before it can notice.
+
+## A group that is cut off together
+
+The author of the fix above found that such a group accepted purchases until its links timed out, because its members still reported to each other. That took up to 34 s.
+
+A node now counts the distinct members of its row and of its column that have sent a status, in four periods from 8 to 64 s. It refuses if a count is below what a third of the line would give. That needs no further message and no closed link.
+
+| Option that was rejected | Reason |
+| --- | --- |
+| The transport's last receive time | At 10,000 validators an idle link is pinged every 28 s, which is later than the first two periods. |
+| Asking a sample of neighbours | Every slow height would then add messages at all validators. |
+| Refusing until enough have reported | A column yields about one status a second, so every slow height would start with refusals everywhere. |
+
+`finds_an_isolated_group_before_its_links_time_out` is the former expected failure. `few_nodes_refuse_in_a_pause_and_most_of_an_isolated_region` draws the statuses of 10,000 validators from a seed. Both are unit tests: a line has a statistical count only in a large set, which was not partitioned on processes.
+
+**Cost.** In that model, up to 2% of the nodes refuse during a slow height, and up to 10% while the links to 30% of the validators are dead and still open. Congestion that delays most statuses by 8 s also causes refusals. The client then uses another node.
+
+**Limit.** One status a second cannot tell a quarter from a third quickly. `known_issue_some_nodes_of_an_isolated_quarter_accept_purchases` shows that.

@@ -15,6 +15,9 @@ use super::neighbours::Neighbours;
 
 /// Shorter network delays would mistake a busy machine for a lost connection.
 const MIN_DELAY: Duration = Duration::from_millis(500);
+/// The periods, in network delays, over which the senders of statuses are counted. A short one finds
+/// a small group early, and a long one tells a large group from a third of the validators.
+const PERIOD_DELAY_COUNTS: [u32; 4] = [16, 32, 64, 128];
 
 /// Why a node cannot get a transaction into the next blocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -28,10 +31,10 @@ pub enum DeliveryFault {
 pub(super) struct DeliveryCheck {
     /// A height that lasts longer is either paused everywhere, or has ended elsewhere.
     max_height_duration: Duration,
-    /// A validator gets 16 to 32 statuses in this time.
-    status_lifetime: Duration,
+    /// A validator sends at least about one status to a random connected neighbour in this time.
+    delay: Duration,
     /// The arrival time and the height in progress of each neighbour's last status.
-    recent_statuses: BTreeMap<ValidatorId, (Duration, Height)>,
+    last_statuses: BTreeMap<ValidatorId, (Duration, Height)>,
 }
 
 impl DeliveryCheck {
@@ -39,14 +42,14 @@ impl DeliveryCheck {
         let delay = Duration::from_millis(parameters.network_delay_ms).max(MIN_DELAY);
         Self {
             max_height_duration: Duration::from_millis(parameters.round_interval_ms) + 4 * delay,
-            status_lifetime: 8 * delay,
-            recent_statuses: BTreeMap::new(),
+            delay,
+            last_statuses: BTreeMap::new(),
         }
     }
 
     /// Records that the neighbour `peer` has `height` in progress.
     pub fn record_status(&mut self, now: Duration, peer: ValidatorId, height: Height) {
-        self.recent_statuses.insert(peer, (now, height));
+        self.last_statuses.insert(peer, (now, height));
     }
 
     /// `validators` is the set of the height in progress, in position order.
@@ -58,7 +61,8 @@ impl DeliveryCheck {
         neighbours: &Neighbours,
         validators: &[ValidatorId],
     ) -> Option<DeliveryFault> {
-        self.recent_statuses.retain(|_, (time, _)| now < *time + self.status_lifetime);
+        let [.., max_delay_count] = PERIOD_DELAY_COUNTS;
+        self.last_statuses.retain(|_, (time, _)| now < *time + max_delay_count * self.delay);
         if is_synced && progress.is_live && progress.height_duration <= self.max_height_duration {
             return None;
         }
@@ -70,12 +74,19 @@ impl DeliveryCheck {
             let has_source = !neighbours.list_connected_peers().is_empty();
             return (!has_source).then_some(DeliveryFault::Disconnected);
         };
+        // A validator gets 16 to 32 statuses in this time.
+        let recent_heights: Vec<_> = (self.last_statuses.values())
+            .filter_map(|&(time, height)| (now < time + 8 * self.delay).then_some(height))
+            .collect();
         // A row is mostly of one region and a column of all, so the lost part shows in at least one.
         let lacks_quorum = |line: &Vec<ValidatorId>| {
-            let is_lost = |peer: &&ValidatorId| {
-                self.recent_statuses.is_empty() || !neighbours.is_connected(**peer)
+            // A quorum of the line may be elsewhere if the node reaches no more than these peers.
+            let Some(max_count) = line.len().checked_sub(compute_quorum(line.len() + 1)) else {
+                return false;
             };
-            line.iter().filter(is_lost).count() >= compute_quorum(line.len() + 1)
+            recent_heights.is_empty()
+                || line.iter().filter(|&&peer| neighbours.is_connected(peer)).count() <= max_count
+                || self.has_few_senders(now, line, max_count, neighbours)
         };
         if lines.iter().any(lacks_quorum) {
             return Some(DeliveryFault::Disconnected);
@@ -84,10 +95,34 @@ impl DeliveryCheck {
         // recent statuses, so those count only at a node that has itself seen signs of a newer block.
         let may_be_behind = !progress.is_live
             || matches!(progress.step, PauseReason::LocalWork | PauseReason::BlockDownload);
-        let ahead_count =
-            self.recent_statuses.values().filter(|(_, height)| *height > progress.height).count();
-        (may_be_behind && 2 * ahead_count > self.recent_statuses.len())
-            .then_some(DeliveryFault::Behind)
+        let ahead_count = recent_heights.iter().filter(|&&height| height > progress.height).count();
+        (may_be_behind && 2 * ahead_count > recent_heights.len()).then_some(DeliveryFault::Behind)
+    }
+
+    /// Returns whether fewer members of `line` have sent a status than `peer_count` reachable ones
+    /// would. A link stays open long after its peer is cut off, so it proves nothing.
+    fn has_few_senders(
+        &self,
+        now: Duration,
+        line: &[ValidatorId],
+        peer_count: usize,
+        neighbours: &Neighbours,
+    ) -> bool {
+        // A peer has about as many connected neighbours as this node.
+        let miss_probability = 1.0 - 1.0 / neighbours.list_connected_peers().len() as f64;
+        PERIOD_DELAY_COUNTS.into_iter().any(|delay_count| {
+            let has_sent = |peer: &&ValidatorId| {
+                let status = self.last_statuses.get(peer);
+                status.is_some_and(|&(time, _)| now < time + delay_count * self.delay)
+            };
+            let silence_probability = miss_probability.powi(delay_count as i32);
+            let expected_count = peer_count as f64 * (1.0 - silence_probability);
+            // Half a standard deviation keeps chance from refusing many purchases in a pause. It
+            // vanishes in a small set, where the count is exact.
+            let margin = (expected_count * silence_probability).sqrt() / 2.0;
+            let max_count = (expected_count - margin + 0.05) as usize;
+            line.iter().filter(has_sent).count() <= max_count
+        })
     }
 }
 
@@ -95,6 +130,7 @@ impl DeliveryCheck {
 mod tests {
     use std::ops::Range;
 
+    use dervanta_crypto::{Hash, Sampler};
     use dervanta_types::View;
     use dervanta_types::api::Participation;
 
@@ -184,24 +220,52 @@ mod tests {
 
     /// Admission accepts purchases while there is no fault.
     #[test]
-    #[should_panic(expected = "known issue: the isolated group finds no fault")]
-    fn known_issue_isolated_group_accepts_purchases_until_its_links_time_out() {
+    fn finds_an_isolated_group_before_its_links_time_out() {
         let (mut node, partition_duration) = (Node::new(10_000), Duration::from_secs(20));
         node.progress.height_duration = partition_duration;
         node.receive_statuses(0..198, NOW - partition_duration, HEIGHT);
         // Only members of the row have sent a status since, and no link has timed out.
         node.receive_statuses(0..20, NOW, HEIGHT);
-        assert_eq!(
-            node.find_fault(),
-            Some(DeliveryFault::Disconnected),
-            "known issue: the isolated group finds no fault"
-        );
+        assert_eq!(node.find_fault(), Some(DeliveryFault::Disconnected));
+    }
+
+    /// Returns how many of 200 nodes of 10,000 find a fault `second_count` after they have lost all
+    /// but `reached_percent` of their column. No link closes, and each peer sends two statuses a second.
+    fn count_refusing_nodes(reached_percent: usize, second_count: u32) -> usize {
+        let (mut sampler, mut node) = (Sampler::new(Hash([7; 32])), Node::new(10_000));
+        let partition_time = NOW - Duration::from_secs(second_count.into());
+        let has_fault = |_: &usize| {
+            node.check = DeliveryCheck::new(&Parameters::default());
+            for time in (1..=200).map(|step_index| step_index * MIN_DELAY) {
+                let end = if time <= partition_time { 198 } else { 99 + reached_percent };
+                for index in (0..end.min(198)).filter(|_| sampler.sample_below(198) == 0) {
+                    node.receive_statuses(index..index + 1, time, HEIGHT);
+                }
+            }
+            node.find_fault().is_some()
+        };
+        (0..200).filter(has_fault).count()
+    }
+
+    #[test]
+    fn few_nodes_refuse_in_a_pause_and_most_of_an_isolated_region() {
+        let counts = [(100, 10), (70, 10), (70, 70), (5, 10), (10, 20), (20, 70)]
+            .map(|(percent, second_count)| count_refusing_nodes(percent, second_count));
+        assert!(counts[0] <= 4 && counts[1].max(counts[2]) <= 20, "counts={counts:?}");
+        assert!(counts[3..].iter().all(|&count| count >= 180), "counts={counts:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: nodes of the isolated quarter find no fault")]
+    fn known_issue_some_nodes_of_an_isolated_quarter_accept_purchases() {
+        let count = count_refusing_nodes(25, 20);
+        assert_eq!(count, 200, "known issue: nodes of the isolated quarter find no fault");
     }
 
     #[test]
     fn few_recent_statuses_show_a_lag_only_beside_a_commit_certificate() {
         let mut node = Node::new(10_000);
-        node.receive_statuses(0..198, Duration::ZERO, HEIGHT);
+        node.receive_statuses(0..198, NOW - Duration::from_secs(5), HEIGHT);
         node.receive_statuses(0..60, NOW, HEIGHT.get_next());
         node.receive_statuses(60..80, NOW, HEIGHT);
         assert_eq!(node.find_fault(), None);
