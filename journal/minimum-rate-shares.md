@@ -10,7 +10,9 @@ the bucket by as much as it stays below the heaviest one. The total rate is unch
 
 **Test.** `flooding_addresses_get_only_their_share_of_the_minimum_rate`.
 
-**Limit.** The rate of retries above the minimum still follows the wait of any address. A flood can therefore hold all others'
-retries to the minimum rate.
+**The rate above the minimum** still followed the wait of any address, so a flood held all others' retries to 250 a second. The
+common rate now follows only the waits that a new address would meet. An address that waits for its own turn gets a second rate,
+with the same rules, until 40 s after its last wait. Without that one, a single backend's retries would displace its own new
+transactions. `flood_limits_no_retries_of_others` and `retries_of_one_address_displace_none_of_its_new_transactions` show both.
 
 **Rejected, without a trial.** With a bucket for each address, the retries of many players would have no common bound.

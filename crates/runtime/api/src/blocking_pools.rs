@@ -4,6 +4,7 @@
 //! call has a thread, so no pool waits for another. A call that waits for a slow disk uses no CPU,
 //! and therefore exchanges its permits for one of the stalled calls.
 
+use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -114,9 +115,10 @@ impl BlockingPools {
         })
     }
 
-    /// Returns how long the calls have waited that a new one of the current client would follow.
-    pub fn get_queue_delay(&self, pool: Pool) -> Duration {
-        self.delays.get_delay(pool, Connection::get_current().get_address())
+    /// Returns how long the calls have waited that a new one of `client` would follow. `None` stands for
+    /// a client without earlier calls.
+    pub fn get_queue_delay(&self, pool: Pool, client: Option<IpAddr>) -> Duration {
+        self.delays.get_delay(pool, client)
     }
 
     /// Runs `call` once the current client has had its turn in each of `pools`.

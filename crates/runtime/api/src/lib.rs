@@ -19,6 +19,7 @@ mod queue_delays;
 mod quota;
 mod response_budget;
 mod response_pacer;
+mod retry_budget;
 mod routes;
 mod server;
 mod shedding;

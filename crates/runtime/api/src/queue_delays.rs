@@ -40,10 +40,11 @@ impl QueueDelays {
     }
 
     /// Returns the longest wait among the calls that a new one of `client` would follow in `pool`.
-    pub fn get_delay(&self, pool: Pool, client: IpAddr) -> Duration {
+    /// `None` stands for a client without earlier calls.
+    pub fn get_delay(&self, pool: Pool, client: Option<IpAddr>) -> Duration {
         let start_times = self.start_times.lock();
         let get_oldest = |queue| start_times.range((queue, 0)..=(queue, u64::MAX)).next();
-        let waits = [(pool, Some(client)), (pool, None)].into_iter().filter_map(get_oldest);
+        let waits = [(pool, client), (pool, None)].into_iter().filter_map(get_oldest);
         waits.map(|(_, start_time)| start_time.elapsed()).max().unwrap_or_default()
     }
 
@@ -69,7 +70,8 @@ mod tests {
         const WAIT_TIME: Duration = Duration::from_millis(1);
         let (delays, clients) =
             (QueueDelays::default(), [1, 2].map(|host| [192, 0, 2, host].into()));
-        let list_delayed = |pool| clients.map(|client| delays.get_delay(pool, client) >= WAIT_TIME);
+        let list_delayed =
+            |pool| clients.map(|client| delays.get_delay(pool, Some(client)) >= WAIT_TIME);
         for (client, expected_flags) in [(Some(clients[0]), [true, false]), (None, [true, true])] {
             let mut wait =
                 Box::pin(delays.measure_wait((Pool::Admission, client), pending::<()>()));

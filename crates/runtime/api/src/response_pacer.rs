@@ -101,12 +101,13 @@ impl ResponsePacer {
         })
     }
 
-    /// Returns how long a further response to the calling client would wait. Clients take turns, so
-    /// one with a long queue delays the others by little.
-    pub fn estimate_delay(&self) -> Duration {
+    /// Returns how long a further response to `client` would wait, or with `None` to one without
+    /// earlier responses. Clients take turns, so one with a long queue delays the others by little.
+    pub fn estimate_delay(&self, client: Option<IpAddr>) -> Duration {
         let Some(rate) = self.uplink.get_spare_bytes_per_second() else { return Duration::ZERO };
-        let (client, backlog) = (Connection::get_current().get_address(), self.backlog.lock());
-        let turn_bytes = backlog.client_bytes.get(&client).unwrap_or(&0) + MAX_PART_BYTES;
+        let backlog = self.backlog.lock();
+        let own_bytes = client.and_then(|client| backlog.client_bytes.get(&client));
+        let turn_bytes = own_bytes.unwrap_or(&0) + MAX_PART_BYTES;
         let earlier_bytes = backlog.total_bytes.min(turn_bytes * backlog.client_bytes.len());
         compute_send_time(earlier_bytes, rate)
     }

@@ -3,6 +3,7 @@
 //! Each admitted transaction causes more work than its submission: polls, and a receipt. A node that
 //! queued submissions would finish that work only for clients that have timed out and sent again.
 
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use dervanta_types::api::{
@@ -25,17 +26,11 @@ impl Context {
         transactions: Vec<EncodedTransaction>,
         is_retry: bool,
     ) -> HttpResult<SubmitResponse> {
-        let [check_delay, read_delay] =
-            [Pool::Admission, Pool::MemoryRead].map(|pool| self.pools.get_queue_delay(pool));
-        let response_delay =
-            self.pacer.as_ref().map(|pacer| pacer.estimate_delay()).unwrap_or_default();
-        let compute_pressure =
-            |delay: Duration| delay.div_duration_f64(self.limits.max_queue_delay);
-        let pressure = Pressure {
-            cpu: compute_pressure(check_delay.max(read_delay / READ_DELAY_FACTOR)),
-            uplink: compute_pressure(response_delay / RESPONSE_DELAY_FACTOR),
-        };
         let client = Connection::get_current().get_address();
+        let delays @ [check_delay, read_delay, response_delay] = self.list_delays(Some(client));
+        let [cpu, uplink] = self.compute_pressures(delays);
+        let [shared_cpu, shared_uplink] = self.compute_pressures(self.list_delays(None));
+        let pressure = Pressure { cpu, uplink, shared: shared_cpu.max(shared_uplink) };
         let (is_retry, selection) = {
             let mut filter = self.submission_filter.lock();
             let is_retry = filter.record_request(&transactions) || is_retry;
@@ -68,6 +63,24 @@ impl Context {
             return Err(error);
         }
         self.submit_urgent_purchases(transactions, error).await
+    }
+
+    /// Returns how long a check, a read and a response of `client` would wait.
+    fn list_delays(&self, client: Option<IpAddr>) -> [Duration; 3] {
+        [
+            self.pools.get_queue_delay(Pool::Admission, client),
+            self.pools.get_queue_delay(Pool::MemoryRead, client),
+            self.pacer.as_ref().map(|pacer| pacer.estimate_delay(client)).unwrap_or_default(),
+        ]
+    }
+
+    /// Returns the pressures on the CPU and on the uplink.
+    fn compute_pressures(
+        &self,
+        [check_delay, read_delay, response_delay]: [Duration; 3],
+    ) -> [f64; 2] {
+        [check_delay.max(read_delay / READ_DELAY_FACTOR), response_delay / RESPONSE_DELAY_FACTOR]
+            .map(|delay| delay.div_duration_f64(self.limits.max_queue_delay))
     }
 
     /// Refuses the other `transactions` with `error`.

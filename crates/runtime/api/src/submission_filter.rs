@@ -1,9 +1,9 @@
 //! Decides which submissions a node admits while it is short of CPU or upload. It does no I/O.
 //!
 //! An overload leaves a backlog at the clients, whose retries can exceed the capacity for minutes.
-//! They therefore get only spare CPU time: their rate grows while no request waits, and restarts
-//! at zero whenever a new transaction is refused.
+//! They therefore get only spare CPU time, which a [`RetryBudget`] estimates.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 use std::time::{Duration, Instant};
@@ -12,23 +12,10 @@ use dervanta_overlay::TokenBucket;
 use dervanta_types::api::EncodedTransaction;
 
 use crate::client_usage::ClientUsage;
+use crate::retry_budget::{
+    BURST_DURATION, MAX_RETRY_PRESSURE, MIN_TRANSACTIONS_PER_SECOND, RetryBudget,
+};
 
-/// Requests wait while other threads have the CPU, and refusing a low load would free none of it.
-/// So this rate, which costs about a tenth of a core, is admitted at any CPU pressure.
-const MIN_TRANSACTIONS_PER_SECOND: f64 = 250.0;
-/// After a stall of this duration, its submissions arrive together.
-const BURST_DURATION: Duration = Duration::from_secs(4);
-/// The rate of retries doubles in this time. A pressure above [`MAX_RETRY_PRESSURE`] lowers it to
-/// [`MIN_TRANSACTIONS_PER_SECOND`], if it is higher.
-const RETRY_DOUBLING_DURATION: Duration = Duration::from_secs(2);
-const MAX_RETRY_PRESSURE: f64 = 0.5;
-/// The rate of retries, one [`RETRY_DOUBLING_DURATION`] after the refusal of a new transaction.
-const INITIAL_RETRIES_PER_SECOND: f64 = 32.0;
-/// Refused transactions return as retries, which a node whose pressure has only short peaks must
-/// admit. A client submits to five nodes, so five refusals free the capacity for one.
-const RETRIES_PER_REFUSAL: f64 = 0.2;
-/// Bounds the exponent of that rate, which then exceeds what any node can check.
-const MAX_DOUBLING_COUNT: f64 = 20.0;
 /// Purchases that are about to miss their draw are admitted up to this pressure.
 const MAX_URGENT_PRESSURE: f64 = 8.0;
 /// Number of recent requests whose repetition counts as a retry.
@@ -39,6 +26,8 @@ const RECENT_REQUEST_COUNT: usize = 4096;
 pub(crate) struct Pressure {
     pub cpu: f64,
     pub uplink: f64,
+    /// The higher of both for a client that has no earlier request.
+    pub shared: f64,
 }
 
 /// The transactions of a submission that the node checks.
@@ -55,13 +44,10 @@ pub(crate) struct SubmissionFilter {
     minimum_bucket: TokenBucket,
     /// The clients' recent charges to `minimum_bucket`.
     usage: ClientUsage,
-    /// Number of retries that may be admitted. A large request can make it negative.
-    retry_token_count: f64,
-    refill_time: Instant,
-    /// When a new transaction was last refused because of the CPU pressure.
-    refusal_time: Option<Instant>,
-    /// When the pressure last exceeded [`MAX_RETRY_PRESSURE`].
-    pressure_time: Option<Instant>,
+    /// Follows the waits that all clients share, and bounds the retries of all.
+    shared_budget: RetryBudget,
+    /// A further bound for each client that has recently waited only for its own requests.
+    client_budgets: HashMap<IpAddr, RetryBudget>,
     hasher: RandomState,
     /// A direct-mapped cache of the hashes of recent requests.
     recent_hashes: Vec<u64>,
@@ -73,10 +59,8 @@ impl SubmissionFilter {
             start_time: now,
             minimum_bucket: TokenBucket::default(),
             usage: ClientUsage::default(),
-            retry_token_count: 1.0,
-            refill_time: now,
-            refusal_time: None,
-            pressure_time: None,
+            shared_budget: RetryBudget::new(now),
+            client_budgets: HashMap::new(),
             hasher: RandomState::new(),
             recent_hashes: vec![0; RECENT_REQUEST_COUNT],
         }
@@ -98,36 +82,38 @@ impl SubmissionFilter {
         pressure: Pressure,
         now: Instant,
     ) -> Selection {
-        let max_pressure = pressure.cpu.max(pressure.uplink);
-        if max_pressure > MAX_RETRY_PRESSURE {
-            self.pressure_time = Some(now);
-        }
-        self.refill_retry_tokens(now);
+        self.update_budgets(client, pressure, now);
         let is_admitted = pressure.uplink <= 1.0
             && match is_retry {
                 true => self.admit_retries(client, transaction_count, pressure.cpu, now),
-                false => self.admit_new_transactions(client, transaction_count, pressure.cpu, now),
+                false => self.admit_new_transactions(client, transaction_count, pressure, now),
             };
         if is_admitted {
             Selection::All
-        } else if max_pressure <= MAX_URGENT_PRESSURE {
+        } else if pressure.cpu.max(pressure.uplink) <= MAX_URGENT_PRESSURE {
             Selection::Urgent
         } else {
             Selection::Nothing
         }
     }
 
-    fn refill_retry_tokens(&mut self, now: Instant) {
-        let compute_growth = |time: Option<Instant>| {
-            let duration = time.map_or(Duration::MAX, |time| now - time);
-            duration.div_duration_f64(RETRY_DOUBLING_DURATION).min(MAX_DOUBLING_COUNT).exp2()
-        };
-        let max_rate = MIN_TRANSACTIONS_PER_SECOND * compute_growth(self.pressure_time);
-        let rate = INITIAL_RETRIES_PER_SECOND * (compute_growth(self.refusal_time) - 1.0);
-        let duration = now - std::mem::replace(&mut self.refill_time, now);
-        self.retry_token_count += rate.min(max_rate) * duration.as_secs_f64();
-        self.retry_token_count =
-            self.retry_token_count.min(max_rate * BURST_DURATION.as_secs_f64());
+    /// Returns the budgets that bound the retries of `client`.
+    fn iter_budgets(&mut self, client: IpAddr) -> impl Iterator<Item = &mut RetryBudget> {
+        std::iter::once(&mut self.shared_budget).chain(self.client_budgets.get_mut(&client))
+    }
+
+    fn update_budgets(&mut self, client: IpAddr, pressure: Pressure, now: Instant) {
+        let max_pressure = pressure.cpu.max(pressure.uplink);
+        if max_pressure > MAX_RETRY_PRESSURE
+            && pressure.shared <= MAX_RETRY_PRESSURE
+            && !self.client_budgets.contains_key(&client)
+        {
+            self.client_budgets.retain(|_, budget| budget.is_limiting(now));
+            self.client_budgets.insert(client, self.shared_budget);
+        }
+        for (budget, pressure) in self.iter_budgets(client).zip([pressure.shared, max_pressure]) {
+            budget.refill_tokens(pressure, now);
+        }
     }
 
     fn admit_retries(
@@ -137,8 +123,10 @@ impl SubmissionFilter {
         cpu_pressure: f64,
         now: Instant,
     ) -> bool {
-        if self.retry_token_count > 0.0 && cpu_pressure <= MAX_RETRY_PRESSURE {
-            self.retry_token_count -= transaction_count as f64;
+        if cpu_pressure <= MAX_RETRY_PRESSURE
+            && self.iter_budgets(client).all(|budget| budget.has_tokens())
+        {
+            self.iter_budgets(client).for_each(|budget| budget.charge_retries(transaction_count));
             return true;
         }
         // The other half of the bucket is reserved for new transactions.
@@ -149,14 +137,16 @@ impl SubmissionFilter {
         &mut self,
         client: IpAddr,
         transaction_count: usize,
-        cpu_pressure: f64,
+        pressure: Pressure,
         now: Instant,
     ) -> bool {
         let is_admitted = self.charge_minimum_rate(client, transaction_count, BURST_DURATION, now)
-            || cpu_pressure <= 1.0;
+            || pressure.cpu <= 1.0;
         if !is_admitted {
-            self.retry_token_count += transaction_count as f64 * RETRIES_PER_REFUSAL;
-            self.refusal_time = Some(now);
+            let skipped_count = usize::from(pressure.shared <= MAX_RETRY_PRESSURE);
+            for budget in self.iter_budgets(client).skip(skipped_count) {
+                budget.record_refusal(transaction_count, now);
+            }
         }
         is_admitted
     }
@@ -191,17 +181,29 @@ mod tests {
 
     const CLIENT: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 0));
 
+    /// Returns a pressure of `cpu` on every client.
+    fn create_pressure(cpu: f64) -> Pressure {
+        Pressure { cpu, uplink: 0.0, shared: cpu }
+    }
+
     /// A node whose CPU checks 1,000 transactions a second, in their order of arrival.
     struct TestNode {
         filter: SubmissionFilter,
         now: Instant,
         queued_count: usize,
+        /// Whether the queue holds the calls that wait for the client's turn, and not for a thread.
+        is_queue_private: bool,
     }
 
     impl TestNode {
         fn new() -> Self {
             let now = Instant::now();
-            Self { filter: SubmissionFilter::new(now), now, queued_count: 0 }
+            Self {
+                filter: SubmissionFilter::new(now),
+                now,
+                queued_count: 0,
+                is_queue_private: false,
+            }
         }
 
         /// Offers `rates` of retries and of new transactions, and returns the admitted rates.
@@ -212,8 +214,9 @@ mod tests {
                 self.queued_count = self.queued_count.saturating_sub(10);
                 for (index, rate) in rates.into_iter().enumerate() {
                     for _ in 0..rate / 100 {
-                        let pressure =
-                            Pressure { cpu: self.queued_count as f64 / 100.0, uplink: 0.0 };
+                        let pressure = create_pressure(self.queued_count as f64 / 100.0);
+                        let shared = if self.is_queue_private { 0.0 } else { pressure.shared };
+                        let pressure = Pressure { shared, ..pressure };
                         if self.filter.select_transactions(
                             CLIENT,
                             1,
@@ -244,6 +247,13 @@ mod tests {
     }
 
     #[test]
+    fn retries_of_one_address_displace_none_of_its_new_transactions() {
+        let mut node = TestNode { is_queue_private: true, ..TestNode::new() };
+        let [retry_rate, new_rate] = node.run_load([5000, 900], 60);
+        assert!(new_rate >= 891 && retry_rate >= 90, "rates {retry_rate} and {new_rate}");
+    }
+
+    #[test]
     fn retries_displace_no_new_transactions_with_little_spare_capacity() {
         let [retry_rate, new_rate] = TestNode::new().run_load([5000, 900], 60);
         assert!(new_rate >= 891 && retry_rate >= 90, "rates {retry_rate} and {new_rate}");
@@ -256,7 +266,7 @@ mod tests {
         let mut counts = [0; 2];
         for step_index in 0..3000 {
             now += Duration::from_millis(10);
-            let pressure = Pressure { cpu: get_pressure(step_index), uplink: 0.0 };
+            let pressure = create_pressure(get_pressure(step_index));
             for (index, rate) in rates.into_iter().enumerate() {
                 let selection =
                     filter.select_transactions(CLIENT, rate / 100, index == 0, pressure, now);
@@ -293,8 +303,7 @@ mod tests {
             for step_index in 0..6000 {
                 now += Duration::from_millis(10);
                 let mut admit = |host: u8, count, is_retry, cpu| {
-                    let (client, pressure) =
-                        ([192, 0, 2, host].into(), Pressure { cpu, uplink: 0.0 });
+                    let (client, pressure) = ([192, 0, 2, host].into(), create_pressure(cpu));
                     let selection =
                         filter.select_transactions(client, count, is_retry, pressure, now);
                     count * usize::from(selection == Selection::All)
@@ -313,25 +322,34 @@ mod tests {
 
     /// Only the flooding address waits, for its own turn, so the node has spare CPU time.
     #[test]
-    #[should_panic(expected = "known issue: a flood limits the retries of others")]
-    fn known_issue_flood_holds_the_retries_of_others_to_the_minimum_rate() {
-        let TestNode { mut filter, mut now, .. } = TestNode::new();
-        let mut admitted_count = 0;
-        for _ in 0..3000 {
-            now += Duration::from_millis(10);
-            filter.select_transactions(CLIENT, 1000, true, Pressure { cpu: 2.0, uplink: 0.0 }, now);
-            let client = [192, 0, 2, 1].into();
-            let selection = filter.select_transactions(client, 10, true, Pressure::default(), now);
-            admitted_count += usize::from(selection == Selection::All);
+    fn flood_limits_no_retries_of_others() {
+        for is_retry in [true, false] {
+            let TestNode { mut filter, mut now, .. } = TestNode::new();
+            let mut admitted_count = 0;
+            for _ in 0..3000 {
+                now += Duration::from_millis(10);
+                let pressure = Pressure { cpu: 2.0, ..Pressure::default() };
+                filter.select_transactions(CLIENT, 1000, is_retry, pressure, now);
+                let client = [192, 0, 2, 1].into();
+                let selection =
+                    filter.select_transactions(client, 10, true, Pressure::default(), now);
+                admitted_count += usize::from(selection == Selection::All);
+            }
+            assert!(admitted_count >= 2700, "is_retry={is_retry}, admitted_count={admitted_count}");
         }
-        assert!(admitted_count >= 2700, "known issue: a flood limits the retries of others");
     }
 
     #[test]
     fn pressure_selects_urgent_purchases_and_then_nothing_beyond_the_minimum_rate() {
         let TestNode { mut filter, now, .. } = TestNode::new();
         let mut select = |count, cpu, uplink| {
-            filter.select_transactions(CLIENT, count, false, Pressure { cpu, uplink }, now)
+            filter.select_transactions(
+                CLIENT,
+                count,
+                false,
+                Pressure { uplink, ..create_pressure(cpu) },
+                now,
+            )
         };
         assert_eq!(
             [select(1, 0.0, 2.0), select(1024, 9.0, 0.0)],

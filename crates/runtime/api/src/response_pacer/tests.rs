@@ -70,7 +70,8 @@ impl Fixture {
     }
 
     async fn estimate_delay(&self, host: u8) -> Duration {
-        let estimate = async { self.pacer.estimate_delay() };
+        let estimate =
+            async { self.pacer.estimate_delay(Some(Connection::get_current().get_address())) };
         self.connect_client(host).run_until_evicted(estimate).await.unwrap()
     }
 }
@@ -144,7 +145,7 @@ async fn bytes_that_a_slow_reader_has_not_requested_are_no_backlog() {
         let response = pace_response(State(Some(fixture.pacer.clone())), response).await;
         let mut parts = response.into_body().into_data_stream();
         parts.next().await.unwrap().unwrap();
-        fixture.pacer.estimate_delay()
+        fixture.pacer.estimate_delay(Some(Connection::get_current().get_address()))
     };
     let delay = fixture.connect_client(0).run_until_evicted(read_first_part).await;
     assert_eq!(delay, Some(Duration::ZERO));
