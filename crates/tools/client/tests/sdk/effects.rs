@@ -25,21 +25,26 @@ pub struct Case {
 }
 
 /// Returns the consecutive cases of one chain.
-pub fn generate_cases(seed: u64) -> impl Iterator<Item = Case> {
-    execute_bodies(BodyGenerator::new(seed)).map(|case| case.expect("no body is a no-op"))
+pub fn generate_cases(version: ProtocolVersion, seed: u64) -> impl Iterator<Item = Case> {
+    execute_bodies(version, BodyGenerator::new(seed)).map(|case| case.expect("no body is a no-op"))
 }
 
 /// Returns the case of each body of `generator`, or `None` for a no-op.
-pub fn execute_bodies(mut generator: BodyGenerator) -> impl Iterator<Item = Option<Case>> {
-    execute_selected_bodies(move |ledger| generator.generate_body(ledger))
+pub fn execute_bodies(
+    version: ProtocolVersion,
+    mut generator: BodyGenerator,
+) -> impl Iterator<Item = Option<Case>> {
+    execute_selected_bodies(version, move |ledger| generator.generate_body(ledger))
 }
 
 /// Performs [`execute_bodies`] with the body that `select_body` returns for each state.
 fn execute_selected_bodies(
+    version: ProtocolVersion,
     mut select_body: impl FnMut(&Ledger) -> TransactionBody,
 ) -> impl Iterator<Item = Option<Case>> {
     let parameters = Parameters { state_byte_price: Amount(1), ..build_parameters() };
-    let mut fixture = Fixture::create_funded(parameters);
+    let mut fixture =
+        Fixture { version: version.get_number(), ..Fixture::create_funded(parameters) };
     std::iter::repeat_with(move || {
         // An expiry or a settlement in the case's block would count as an effect of its body.
         loop {
@@ -295,7 +300,7 @@ impl Case {
 #[test]
 fn shows_each_signer_what_the_ledger_then_does() {
     let (mut coverage, mut offline_count) = (BTreeSet::new(), 0);
-    let cases = (0..8).flat_map(|seed| generate_cases(seed).take(600));
+    let cases = (0..8).flat_map(|seed| generate_cases(ProtocolVersion::LATEST, seed).take(600));
     for case in cases.filter(|case| get_failure(&case.receipt).is_none()) {
         let (body, records) = (&case.transaction.body, case.list_records());
         for (is_online, records) in [(true, &records), (false, &Records::default())] {
@@ -335,7 +340,9 @@ fn shows_each_signer_what_the_ledger_then_does() {
 #[test]
 fn shows_each_signer_what_the_market_then_does() {
     let (mut exact_count, mut market_operations) = (0, HashSet::new());
-    let chains = (0..8).map(|seed| execute_bodies(BodyGenerator::with_market(seed)).take(1500));
+    let chains = (0..8).map(|seed| {
+        execute_bodies(ProtocolVersion::LATEST, BodyGenerator::with_market(seed)).take(1500)
+    });
     for case in chains.flatten().flatten() {
         let body = &case.transaction.body;
         for (is_online, records) in [(true, case.list_records()), (false, Records::default())] {
@@ -392,7 +399,8 @@ fn shows_the_worst_case_whatever_executes_between_the_signature_and_the_transact
             signing_state.replace(Some(old_ledger));
             TransactionBody { expiry: ledger.get_height().get_next(), ..body }
         };
-        let cases = execute_selected_bodies(select_body).take(1500).flatten();
+        let cases =
+            execute_selected_bodies(ProtocolVersion::LATEST, select_body).take(1500).flatten();
         for case in cases.filter(|case| get_failure(&case.receipt).is_none()) {
             let (body, ledger) = (&case.transaction.body, signing_state.take().unwrap());
             for effect in compute_effects(body, &case.list_records_in(&ledger)) {

@@ -14,10 +14,10 @@ use crate::effects::{Case, depends_on_earlier_tickets, generate_cases, get_failu
 const CASES_PER_FEATURE: usize = 2;
 
 /// Returns one line of JSON for each case that adds to the coverage.
-pub fn format_cases() -> String {
+pub fn format_cases(version: ProtocolVersion) -> String {
     let (mut counts, mut text) = (HashMap::<_, usize>::new(), String::new());
-    let plain_cases = (0..8).flat_map(|seed| generate_cases(seed).take(600));
-    for case in plain_cases.chain(market::generate_market_cases()) {
+    let plain_cases = (0..8).flat_map(|seed| generate_cases(version, seed).take(600));
+    for case in plain_cases.chain(market::generate_market_cases(version)) {
         if case.receipt.outcome == Outcome::Failed(Failure::AccountLimitExceeded)
             && depends_on_earlier_tickets(&case.before, &case.transaction.body)
         {

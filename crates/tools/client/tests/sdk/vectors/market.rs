@@ -9,8 +9,9 @@ use serde_json::{Value, json};
 use crate::effects::{Case, execute_bodies, get_failure};
 
 /// Omits the failures that a reservation can have caused, since no proof covers one.
-pub fn generate_market_cases() -> impl Iterator<Item = Case> {
-    let chains = (0..16).map(|seed| execute_bodies(BodyGenerator::with_market(seed)).take(1500));
+pub fn generate_market_cases(version: ProtocolVersion) -> impl Iterator<Item = Case> {
+    let chains = (0..16)
+        .map(move |seed| execute_bodies(version, BodyGenerator::with_market(seed)).take(1500));
     chains.flatten().flatten().filter(|case| {
         let is_reserved = |id| match id {
             RecordId::Collection(id) => {

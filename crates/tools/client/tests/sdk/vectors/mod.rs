@@ -12,6 +12,7 @@ mod trust;
 
 use std::{env, fs};
 
+use dervanta_types::ProtocolVersion;
 use serde_json::json;
 
 const VECTORS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../web/sdk/test");
@@ -40,7 +41,12 @@ fn matches_committed_vectors() {
 
 #[test]
 fn matches_committed_ledger_vectors() {
-    check_file("ledger-vectors.jsonl", &ledger::format_cases());
+    check_file("ledger-vectors.jsonl", &ledger::format_cases(ProtocolVersion::V5));
+}
+
+#[test]
+fn matches_committed_ledger_vectors_of_version_4() {
+    check_file("ledger-vectors-version-4.jsonl", &ledger::format_cases(ProtocolVersion::V4));
 }
 
 fn check_file(name: &str, text: &str) {
