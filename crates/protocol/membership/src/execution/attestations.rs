@@ -18,7 +18,7 @@ impl BlockExecution<'_> {
     /// Raises the attested time to the highest that more validators have attested than can be
     /// faulty, and drops the attestations that can raise the confirmed time no further.
     pub(super) fn count_attestations(&mut self) {
-        let validator_count = self.state.get_validator_set(self.height).len();
+        let validator_count = self.validator_count;
         let State { registry, version_5_extension: extension, .. } = &mut *self.state;
         if extension.attestations.is_empty() {
             return;

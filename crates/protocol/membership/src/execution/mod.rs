@@ -82,6 +82,8 @@ pub struct BlockExecution<'a> {
     quotas: Quotas,
     /// It is counted at the first new region of the block.
     region_sizes: Option<RegionSizes>,
+    /// The size of this block's validator set. The last block of an epoch replaces the state's sets.
+    validator_count: usize,
     /// Whether the groups' counts of departed and exiting members may be out of date.
     is_recount_due: bool,
 }
@@ -99,6 +101,7 @@ impl<'a> BlockExecution<'a> {
         let parent_set = state.get_validator_set(state.height).clone();
         let mut execution = Self {
             quotas: Quotas::new(&state.parameters, block),
+            validator_count: state.get_validator_set(height).len(),
             version: ProtocolVersion::from_number(state.upgrade.get_version(height)),
             state,
             arithmetic,

@@ -40,6 +40,18 @@ fn attested_time_needs_more_validators_of_the_set_than_can_be_faulty() {
     }
 }
 
+/// Two of seven can be faulty, although two are over a third of the next set.
+#[test]
+fn last_block_before_an_exit_counts_attestations_by_its_own_set() {
+    let mut chain = TestChain::new(7, create_parameters());
+    chain.request_exits([0]);
+    chain.advance_until(200, |chain| chain.get_status(0).exit_height.is_some());
+    set_timestamp(&mut chain, HOUR_MS);
+    while chain.list_validators().len() == 7 {
+        assert_eq!(attest_times(&mut chain, &[(5, u64::MAX), (6, u64::MAX)]), 0);
+    }
+}
+
 #[test]
 fn state_keeps_no_attestation_without_a_held_jump() {
     let mut chain = TestChain::new(7, create_parameters());
