@@ -1,10 +1,10 @@
-//! Which validators the chain shows to be running, and whether a change of the set keeps a quorum.
+//! Which validators the chain shows to be running, and whether an exit keeps a quorum.
 
 use dervanta_types::{Height, ValidatorId, compute_quorum};
 
 use crate::state::State;
 
-/// A change keeps one in this many validators running beyond the quorum, for those that restart.
+/// An exit keeps one in this many validators running beyond the quorum, for those that restart.
 const MARGIN_DIVISOR: usize = 100;
 
 /// The size of a validator set, and the number of its running validators.
@@ -21,19 +21,7 @@ impl RunningCount {
             validator_count: self.validator_count - 1,
             running_count: self.running_count - usize::from(is_running),
         };
-        self.replace_if(!is_running || next.has_margin(), next)
-    }
-
-    /// Adds a validator and returns `true`, unless the quorum or its margin would need an absent one.
-    pub fn try_add(&mut self, is_running: bool) -> bool {
-        let next = Self {
-            validator_count: self.validator_count + 1,
-            running_count: self.running_count + usize::from(is_running),
-        };
-        self.replace_if(is_running || next.has_margin(), next)
-    }
-
-    fn replace_if(&mut self, is_permitted: bool, next: Self) -> bool {
+        let is_permitted = !is_running || next.has_margin();
         if is_permitted {
             *self = next;
         }
@@ -113,6 +101,6 @@ mod tests {
         assert!(count.try_remove(true));
         while count.try_remove(true) {}
         assert_eq!(count.running_count - compute_quorum(count.validator_count), 92);
-        assert!(count.try_remove(false) && count.try_add(true));
+        assert!(count.try_remove(false));
     }
 }

@@ -90,8 +90,14 @@ impl Members {
         for entry in membership.get_qualified_groups() {
             operations.extend(self.list_late_complaints(entry));
         }
+        let is_sent = |(id, operation): &(_, _)| match population.get_condition(*id) {
+            Condition::Correct => true,
+            Condition::Crashed => false,
+            // It needs a heartbeat to join.
+            Condition::Faulty => matches!(operation, ValidatorOperation::Heartbeat { .. }),
+        };
         (operations.into_iter())
-            .filter(|(id, _)| population.get_condition(*id) == Condition::Correct)
+            .filter(is_sent)
             .map(|(id, operation)| create_transaction(membership, id, operation))
             .collect()
     }

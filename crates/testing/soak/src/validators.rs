@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dervanta_crypto::bls::{SecretKey, aggregate_signatures};
 use dervanta_crypto::threshold::recover_signature;
-use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_membership::participant::{MemoryStore, Participant, StepResult};
 use dervanta_membership::{Group, Identity, Membership, ValidatorStatus};
 use dervanta_state::State;
@@ -84,7 +84,7 @@ impl Validators {
         Self { keys, participants: BTreeMap::new(), next_id, address, churn_interval }
     }
 
-    /// Moves to `state`, and returns the dealings and reports of the next block.
+    /// Moves to `state`, and returns the dealings, reports and heartbeats of the next block.
     pub fn advance_key_setup(&mut self, state: &State) -> Vec<ValidatorTransaction> {
         let membership = &state.membership;
         self.keys.identities.retain(|&id, _| {
@@ -103,6 +103,16 @@ impl Validators {
             participant.set_state(membership.clone());
             while !matches!(participant.run_step(), StepResult::Idle) {}
             transactions.extend_from_slice(participant.list_due_transactions());
+            if membership.needs_heartbeat(id) {
+                let body = ValidatorTransactionBody {
+                    validator: id,
+                    signed_height: state.tip.height.get_next(),
+                    operation: ValidatorOperation::Heartbeat { nonce: [0; 16] },
+                };
+                // No node verifies the transaction signatures of a final block.
+                let signature = Ed25519Signature([0; 64]);
+                transactions.push(ValidatorTransaction { body, signature });
+            }
         }
         transactions
     }

@@ -207,21 +207,17 @@ impl BlockExecution<'_> {
         }
     }
 
-    /// Returns the first `churn_limit` queued validators whose joins keep a running quorum.
-    fn select_joins(&self, draft: &Draft, churn_limit: usize) -> Vec<ValidatorId> {
-        let (state, mut count) = (&*self.state, None);
-        let is_admitted = |&id: &ValidatorId| {
-            !self.version.keeps_running_quorum()
-                || (count
-                    .get_or_insert_with(|| state.count_running_validators(&draft.validator_set)))
-                .try_add(state.is_running(id))
-        };
-        state.churn.join_queue.iter().copied().filter(is_admitted).take(churn_limit).collect()
+    /// Returns the first `churn_limit` queued validators that are running. An absent one could raise
+    /// the quorum during an outage that the chain does not show yet.
+    fn select_joins(&self, churn_limit: usize) -> Vec<ValidatorId> {
+        let is_admitted =
+            |&id: &ValidatorId| !self.version.keeps_running_quorum() || self.state.is_running(id);
+        self.state.churn.join_queue.iter().copied().filter(is_admitted).take(churn_limit).collect()
     }
 
     /// Gives each new validator a random position, whose holder moves to the end.
     fn admit_joins(&mut self, draft: &mut Draft, churn_limit: usize) {
-        let ids = self.select_joins(draft, churn_limit);
+        let ids = self.select_joins(churn_limit);
         let State { registry, churn, .. } = &mut *self.state;
         churn.join_queue.retain(|id| !ids.contains(id));
         let mut sampler = Sampler::new(hash_value("dervanta/positions", &self.randomness));

@@ -114,13 +114,38 @@ fn absent_joiner_waits_during_an_outage_and_blocks_no_running_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the joiner removes the quorum")]
-fn known_issue_absent_joiner_removes_the_quorum_early_in_an_outage() {
+fn absent_joiner_keeps_the_quorum_early_in_an_outage() {
     let mut chain = TestChain::from_version(V5, 7, create_parameters());
     chain.advance_to(40);
     chain.silent_ids.extend([5, 6, 7]);
     chain.bond_validators([7]);
-    assert!(keeps_quorum_until(&mut chain, 80), "known issue: the joiner removes the quorum");
+    assert!(keeps_quorum_until(&mut chain, 80), "the joiner removes the quorum");
+}
+
+#[test]
+fn absent_joiner_joins_once_it_runs() {
+    let mut chain = TestChain::from_version(V5, 7, create_parameters());
+    chain.silent_ids.insert(7);
+    chain.bond_validators([7]);
+    chain.advance_to(40);
+    assert_eq!(chain.get_status(7).join_height, None);
+    chain.silent_ids.clear();
+    chain.advance_to(48);
+    assert_eq!(chain.get_status(7).join_height, Some(Height(48)));
+}
+
+/// Two validators are under 30% of the seven, and over 30% of the six that remain.
+#[test]
+#[should_panic(expected = "known issue: the exit removes the quorum")]
+fn known_issue_exit_removes_the_quorum_early_in_an_outage() {
+    let mut chain = TestChain::from_version(V5, 7, create_parameters());
+    chain.request_exits([0]);
+    let exit_height = advance_to_exit(&mut chain, 0);
+    chain.silent_ids.extend([5, 6]);
+    assert!(
+        keeps_quorum_until(&mut chain, exit_height),
+        "known issue: the exit removes the quorum"
+    );
 }
 
 #[test]
