@@ -1,6 +1,7 @@
 /** A client's verified view of the chain: its highest state, and the group keys that it follows. */
 
 import { VerificationError } from './errors.js';
+import type { Endpoints } from './network/endpoints.js';
 import { type NodeClient, requireNodeFault } from './network/node-client.js';
 import { AncestorIds } from './reads/ancestor-ids.js';
 import type { PrefetchedState } from './reads/genesis.js';
@@ -17,6 +18,8 @@ const SYNCED_ROUND_COUNT = 3;
 const MIN_SYNCED_AGE_MS = 15_000;
 /** Allowance for the difference between the local clock and the proposers' clocks. */
 const CLOCK_SKEW_MS = 10_000;
+/** Time for which a read waits for the states of other nodes. */
+const CROSS_CHECK_TIMEOUT_MS = 1000;
 
 /** Limits on the age of current state. */
 export interface FreshnessOptions {
@@ -46,11 +49,14 @@ export class ChainView {
   /** The last confirmed timestamp of `#highestState`, less its arrival time. It corrects a slow clock. */
   #confirmedOffsetMs = -Infinity;
   #prefetchVerification: Promise<void> | undefined;
+  /** The last request of other nodes' states, which concurrent reads share. */
+  #crossCheck = { timeMs: 0, result: Promise.resolve() };
 
   constructor(
     readonly keys: TrustRoot,
     { maxStateAgeMs, allowStale = false, minHeight = 0 }: FreshnessOptions,
     private readonly prefetch?: Promise<PrefetchedState | undefined>,
+    private readonly endpoints?: Pick<Endpoints, 'nodes' | 'confirmationCount'>,
   ) {
     this.#maxStateAgeMs = checkDuration(
       'maxStateAgeMs',
@@ -167,6 +173,46 @@ export class ChainView {
       const message = `the state at height ${height} is ${ageMs} ms old by the local clock, and maxStateAgeMs is ${this.#maxStateAgeMs}; the node is behind, or the local clock is ${clockError}`;
       throw new VerificationError('stale_state', message);
     }
+    if (!query.allow_stale && this.#needsCrossCheck(state))
+      await this.#crossCheckState(node, height);
+  }
+
+  /**
+   * A state from a corrected clock step looks like one after a pause, once the true time has reached
+   * its timestamp. Only a higher state shows the difference.
+   */
+  #needsCrossCheck(state: CertifiedState): boolean {
+    return Date.now() - getConfirmedTimeMs(state) > this.#maxStateAgeMs;
+  }
+
+  /** Fails if the blocks after the state of `height`, which `node` sent, span over `maxStateAgeMs`. */
+  async #crossCheckState(node: NodeClient, height: number): Promise<void> {
+    if (Math.abs(Date.now() - this.#crossCheck.timeMs) > this.#maxStateAgeMs)
+      this.#crossCheck = { timeMs: Date.now(), result: this.#fetchOtherStates(node) };
+    await this.#crossCheck.result;
+    const { roundIntervalMs } = this.keys.genesis.parameters;
+    if ((this.highestHeight - height) * roundIntervalMs > this.#maxStateAgeMs) {
+      const message = `the state has height ${height}, below the verified height ${this.highestHeight}`;
+      throw new VerificationError('height_below_minimum', message);
+    }
+  }
+
+  /** Raises the highest height to that of random nodes, which with `node` include a correct one. */
+  async #fetchOtherStates(node: NodeClient): Promise<void> {
+    const { nodes = [], confirmationCount = 1 } = this.endpoints ?? {};
+    const candidates = nodes.filter((other) => other !== node);
+    const others = Array.from({ length: confirmationCount - 1 }).flatMap(() =>
+      candidates.splice(Math.floor(Math.random() * candidates.length), 1),
+    );
+    const deadline = new Deadline(CROSS_CHECK_TIMEOUT_MS);
+    const request = { path: 'state', query: { allow_stale: true } };
+    await Promise.allSettled(
+      others.map(async (other) => {
+        const { state } = await other.fetchJson(STATE_RESPONSE, request, deadline.signal);
+        await this.acceptState(other, state, deadline.signal);
+      }),
+    );
+    deadline.release();
   }
 
   #isRecent(state: CertifiedState, maxAgeMs = Infinity): boolean {
@@ -180,7 +226,8 @@ export class ChainView {
   /** A false state is ignored, and the caller then reads one with failover. */
   async #acceptPrefetchedState(): Promise<void> {
     const prefetch = await this.prefetch;
-    if (!prefetch || !this.#isRecent(prefetch.state)) return;
+    if (!prefetch || !this.#isRecent(prefetch.state) || this.#needsCrossCheck(prefetch.state))
+      return;
     const deadline = new Deadline(prefetch.node.timeoutMs);
     await this.acceptState(prefetch.node, prefetch.state, deadline.signal)
       .catch((error: unknown) => deadline.signal.aborted || requireNodeFault(error))

@@ -160,7 +160,7 @@ export class Client {
     );
     const keys = new TrustRoot(chainId, genesis, options);
     await keys.selectRoot(options.signal);
-    return new Client(new ChainView(keys, options, prefetch), endpoints);
+    return new Client(new ChainView(keys, options, prefetch, endpoints), endpoints);
   }
 
   /** The pinned chain ID. */

@@ -3,6 +3,7 @@
 import { expect, test, vi } from 'vitest';
 
 import { ChainView } from '../src/chain-view.js';
+import type { Endpoint } from '../src/network/endpoints.js';
 import type { NodeClient } from '../src/network/node-client.js';
 import { CERTIFIED_STATE } from '../src/schema/chain.js';
 import type { TrustRoot } from '../src/trust/trust-root.js';
@@ -54,6 +55,34 @@ test.each([
   );
   expect(verdict).toBe(expected);
 });
+
+test.each([
+  // The state is from a corrected step.
+  [360, 'height_below_minimum'],
+  // The chain has resumed after a pause.
+  [1, 'current'],
+  [undefined, 'current'],
+])(
+  'if another node is %s heights ahead, a state with a held jump is %s',
+  async (lead, expected) => {
+    const { view: template, state } = createCase(0, 1_800_000);
+    const otherState = structuredClone(state);
+    otherState.certificate.statement.height += lead ?? 0;
+    const fetchJson = vi.fn(() =>
+      lead ? Promise.resolve({ state: otherState }) : Promise.reject(new Error('set by the test')),
+    );
+    const nodes = [node, { recordHeight: vi.fn(), fetchJson }] as unknown as Endpoint[];
+    const view = new ChainView(template.keys, {}, undefined, { nodes, confirmationCount: 2 });
+    const query = view.getReadQuery();
+    const readVerdict = () =>
+      view.acceptCurrentState(node, state, query, signal).then(
+        () => 'current',
+        (error: unknown) => (error as { code: string }).code,
+      );
+    expect(await Promise.all([readVerdict(), readVerdict()])).toEqual([expected, expected]);
+    expect(fetchJson).toHaveBeenCalledOnce();
+  },
+);
 
 /** Reads a state after a pause of 30 minutes with a clock that is a minute slow. */
 async function readAfterPause(view: ChainView): Promise<void> {

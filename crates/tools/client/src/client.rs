@@ -283,6 +283,9 @@ impl Client {
             let (age_ms, max_age_ms) = (age.as_millis() as u64, max_age.as_millis() as u64);
             return Err(VerificationError::StaleState { height, age_ms, max_age_ms }.into());
         }
+        if !options.allow_stale {
+            Box::pin(self.cross_check_state(node, &state, max_age)).await?;
+        }
         Ok(state)
     }
 

@@ -79,6 +79,8 @@ pub(crate) struct Endpoints {
     health: Mutex<Vec<Health>>,
     /// The node that answered the last read, to which a connection is probably open.
     connected_index: Mutex<Option<usize>>,
+    /// Unix time at which several nodes were last asked for their states. Concurrent calls share that.
+    pub cross_check_time_ms: tokio::sync::Mutex<u64>,
     regions: Arc<[RegionIndices]>,
     /// Concurrent calls share one probe.
     probe: tokio::sync::Mutex<Option<Probe>>,
@@ -125,6 +127,7 @@ impl Endpoints {
             health: Mutex::new(vec![health; templates.len()]),
             nodes: vec![OnceLock::new(); templates.len()],
             connected_index: Mutex::default(),
+            cross_check_time_ms: tokio::sync::Mutex::default(),
             probe: tokio::sync::Mutex::default(),
             regions,
             templates,

@@ -26,6 +26,7 @@ mod builder;
 mod checkpoint;
 mod client;
 mod config;
+mod cross_check;
 mod draw;
 mod effects;
 mod endpoint_url;

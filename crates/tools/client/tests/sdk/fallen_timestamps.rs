@@ -64,7 +64,34 @@ async fn state_from_before_a_pause_corrects_a_slow_clock_after_it() {
     }
 }
 
-/// The state has the same times as one whose jump is held after a long pause.
+#[tokio::test]
+async fn other_node_refutes_the_state_of_a_corrected_step() {
+    let chain = create_chain(5000);
+    // The true time is about to reach the timestamp of the replayed state.
+    produce_block_at(&chain, 5, -1800);
+    chain.lock().states.remove(0);
+    (-6..=0).for_each(|index| produce_block_at(&chain, 5 * index, 5 * index));
+    let expected_height = chain.lock().get_height();
+    let config = create_config(&chain, &[Fault::StaleReplay, Fault::Honest]).await;
+    // Each client starts at a random node.
+    for _ in 0..16 {
+        let client = Client::connect(config.clone()).await.unwrap();
+        assert_eq!(client.get_state().await.map(|state| state.height), Ok(expected_height));
+    }
+}
+
+#[tokio::test]
+async fn state_after_a_pause_needs_no_answer_of_another_node() {
+    let chain = create_chain(5000);
+    produce_block_at(&chain, 0, -1800);
+    for fault in [Fault::Dead, Fault::Stall, Fault::StaleReplay] {
+        let client = connect_client(&chain, &[Fault::Honest, fault]).await;
+        assert!(client.get_account(AccountId(1)).await.is_ok(), "{fault:?}");
+    }
+}
+
+/// The state has the same times as one whose jump is held after a long pause, and no other node
+/// answers.
 #[tokio::test]
 #[should_panic(expected = "known issue: the client accepts the replayed state")]
 async fn known_issue_client_without_a_stored_height_accepts_the_state_of_a_corrected_step() {
