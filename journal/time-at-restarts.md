@@ -15,6 +15,8 @@ Holding the whole jump after an expired tip would expire every new state from it
 
 ## What stays an assumption
 
+Protocol version 5 [removes the first two cases](pauses-in-a-row.md). It also removes the third for a relaunch, the only genesis with draws or expiring records: `error_at_the_launch_of_an_expired_relaunch_is_reversible`. Any other chain has nothing that could end early, so the error halts it only until that time, or until a new launch.
+
 - **A larger error at the confirmation of an expired tip.** Clients must accept the resumed chain, so its keys must date from within the evidence period of the validators' clocks. Dating keys by a second, reversible time would need bonds to stay locked until that time, so a wrong step of years would lock them for years.
 - **A step of over seven days on a devnet or testnet.** To its nodes that equals a laptop's sleep of a week, after which it must resume without an operator. It therefore confirms its own tip, and the previous case applies. On a public chain the same step only suspends the validators until its correction.
 - **An error at the launch of a genesis that is over seven days old.** This one is a choice. A testnet's genesis has a fixed date, so that every machine derives the same one, and a held jump would keep all timed draws of a short run open. Operators avoid the case by launching within the evidence period of their ceremony.

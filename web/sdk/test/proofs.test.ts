@@ -95,6 +95,15 @@ test('dates a checkpoint by the confirmed time, if its state has one', () => {
   expect(timesMs).toEqual([timestampMs, timestampMs - 40_000]);
 });
 
+test('dates a checkpoint of protocol version 5 by its timestamp', () => {
+  const state = CERTIFIED_STATE.parse(VECTORS.trust.key_path.input.state);
+  const { timestampMs } = state.certificate.statement;
+  const roots = [{ kind: 3, root: { ...state.summary.history, leafCount: 1 } }];
+  const summary = { ...state.summary, extension: { confirmedTimeMs: timestampMs - 40_000, roots } };
+  const checkpoint = createStateCheckpoint(TRUST_CHAIN_ID, { ...state, summary });
+  expect(checkpoint.timestampMs).toBe(timestampMs);
+});
+
 describe.each(Object.keys(VERIFIERS) as (keyof typeof VERIFIERS)[])('%s proof', (kind) => {
   const { input, mutations, variants } = { ...VECTORS.proofs, ...VECTORS.trust }[kind];
 

@@ -126,6 +126,18 @@ test('replaces a stored checkpoint that the chain does not have', async () => {
   expect(parseCheckpoint(text).height).toBeLessThan(10 ** 6);
 });
 
+test('replaces a stored checkpoint from a corrected clock step', async () => {
+  const checkpoint = await client.exportCheckpoint();
+  const futureTimeMs = Date.now() + 12 * 86_400_000;
+  let text = formatCheckpointText({ ...checkpoint, timestampMs: futureTimeMs });
+  const checkpointStore = {
+    loadCheckpoint: () => text,
+    saveCheckpoint: (_: string, newText: string) => void (text = newText),
+  };
+  await (await connectClient({ checkpointStore })).getState();
+  expect(parseCheckpoint(text).timestampMs).toBeLessThan(futureTimeMs);
+});
+
 describe.concurrent('for longer than the evidence period', { timeout: 300_000 }, () => {
   test('successive clients renew the stored checkpoint, which the CLI shares', async () => {
     process.env.XDG_STATE_HOME = devnet.directory;

@@ -50,7 +50,7 @@ impl Tip {
             height: Height(0),
             block_id: BlockId(chain_id.0),
             timestamp_ms: genesis.timestamp_ms,
-            time: ChainTime::new(genesis.timestamp_ms),
+            time: ChainTime::from_genesis(genesis),
             beacon: None,
             header: None,
             certificate: None,

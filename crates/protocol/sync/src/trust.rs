@@ -137,11 +137,14 @@ impl<C: LocalChain> TrustRoot<C> {
 
     /// Fails if the chain contradicts a checkpoint, and otherwise forgets those that it contains.
     pub fn check_chain(&mut self) -> Result<(), CheckpointError> {
-        let (tip, mut contained) = (self.create_tip_checkpoint(), Vec::new());
+        let (state, mut contained) = (self.chain.read_state(), Vec::new());
+        let tip = state.create_checkpoint();
+        // The tip's timestamp can fall, so only its confirmed time bounds a later checkpoint's.
+        let min_timestamp_ms = state.get_confirmed_time_ms();
         for &(checkpoint, origin) in &self.pending_checkpoints {
             let Checkpoint { height, timestamp_ms, history_hash, .. } = checkpoint;
             // Another chain's checkpoint is detected before the tip reaches its height.
-            if tip.height <= height && tip.timestamp_ms > timestamp_ms {
+            if tip.height <= height && min_timestamp_ms > timestamp_ms {
                 return Err(CheckpointError::HistoryMismatch { height: tip.height, origin });
             }
             if history_hash.is_some()
@@ -198,22 +201,11 @@ impl<C: LocalChain> TrustRoot<C> {
         self.verified_certificate.take()
     }
 
-    fn create_tip_checkpoint(&self) -> Checkpoint {
-        self.chain.read_state().create_checkpoint()
-    }
-
     fn iter_unexpired_checkpoints(&self) -> impl Iterator<Item = Checkpoint> {
-        let now_ms = self.chain.get_unix_time_ms();
-        let state = self.chain.read_state();
-        let tip = self.has_locked_bonds(&state, now_ms).then(|| state.create_checkpoint());
-        let newest =
-            self.newest_checkpoint.filter(|newest| !newest.is_expired(&self.genesis, now_ms));
-        newest.into_iter().chain(tip)
-    }
-
-    /// Returns whether no bond of the tip `state` can have been unlocked by `now_ms`.
-    fn has_locked_bonds(&self, state: &State, now_ms: u64) -> bool {
-        now_ms.saturating_sub(state.get_lock_time_ms()) <= self.genesis.get_max_key_age_ms()
+        let (now_ms, tip) =
+            (self.chain.get_unix_time_ms(), self.chain.read_state().create_checkpoint());
+        (self.newest_checkpoint.into_iter().chain([tip]))
+            .filter(move |checkpoint| !checkpoint.is_expired(&self.genesis, now_ms))
     }
 
     /// Returns the highest checkpoint that proves blocks above the tip. A peer's comes last, because
@@ -273,8 +265,8 @@ impl<C: LocalChain> FinalityVerifier for TrustRoot<C> {
 
     fn has_bonded_validators(&self) -> bool {
         let now_ms = self.chain.get_unix_time_ms();
-        self.has_locked_bonds(&self.chain.read_state(), now_ms)
-            || Some(now_ms) <= self.get_pause_expiry_ms()
+        let age_ms = now_ms.saturating_sub(self.chain.read_state().get_lock_time_ms());
+        age_ms <= self.genesis.get_max_key_age_ms() || Some(now_ms) <= self.get_pause_expiry_ms()
     }
 
     fn find_block_id(&self, height: Height) -> Option<BlockId> {

@@ -46,7 +46,8 @@ pub enum TrustError {
 pub struct Checkpoint {
     /// Height of a final block.
     pub height: Height,
-    /// Confirmed time of that block, from which the keys age.
+    /// Time from which the keys age: that block's timestamp, or its confirmed time under protocol
+    /// version 4.
     pub timestamp_ms: u64,
     /// Hash of the chain ID and the history root; `None` at genesis and under protocol version 1.
     pub history_hash: Option<Hash>,
@@ -80,7 +81,7 @@ impl Checkpoint {
         statement: &StateStatement,
         summary: &StateSummary,
     ) -> Self {
-        let (height, timestamp_ms) = (statement.height, summary.get_confirmed_time_ms(statement));
+        let (height, timestamp_ms) = (statement.height, summary.get_lock_time_ms(statement));
         let history_hash = hash_history_root(chain_id, &summary.history);
         Self::new(chain_id, height, timestamp_ms, Some(history_hash), &summary.group_keys)
     }

@@ -90,7 +90,8 @@ impl ProtocolVersion {
         self >= Self::V4
     }
 
-    /// Returns whether an exit or a join waits unless the running validators remain a quorum.
+    /// Returns whether only a running validator joins, and an exit waits unless the running
+    /// validators remain a quorum.
     pub fn keeps_running_quorum(self) -> bool {
         self >= Self::V5
     }
@@ -105,8 +106,8 @@ impl ProtocolVersion {
         self >= Self::V5
     }
 
-    /// Returns whether bond locks start at the highest timestamp, so that a node can age its tip
-    /// from the timestamp.
+    /// Returns whether bond locks start at the highest timestamp, so that keys age from the
+    /// timestamp, and a jump of any length can be held.
     pub fn locks_bonds_by_timestamp(self) -> bool {
         self >= Self::V5
     }

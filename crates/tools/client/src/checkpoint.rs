@@ -10,6 +10,7 @@ pub use dervanta_http_client::{MAX_CHECKPOINT_BYTES, parse_checkpoint};
 use dervanta_types::{ChainId, Checkpoint, GenesisHeader};
 
 use crate::ClientError;
+use crate::verifier::MAX_CLOCK_LAG_MS;
 
 /// Number of times that a stored checkpoint is replaced within the lifetime of its keys.
 const RENEWAL_COUNT: u64 = 1024;
@@ -60,13 +61,22 @@ impl CheckpointStore {
         Some(checkpoint)
     }
 
-    /// Stores the verified `checkpoint`, unless the stored one is nearly as recent. A failure only
-    /// shortens the time for which the client may stay offline, so it is logged and not returned.
-    pub(crate) fn renew_checkpoint(&self, checkpoint: &Checkpoint, max_key_age_ms: u64) {
+    /// Stores the verified `checkpoint`, unless the stored one is nearly as recent. One that is far
+    /// ahead of `now_ms` is from a corrected clock step, and is replaced. A failure only shortens the
+    /// time for which the client may stay offline, so it is logged and not returned.
+    pub(crate) fn renew_checkpoint(
+        &self,
+        checkpoint: &Checkpoint,
+        max_key_age_ms: u64,
+        now_ms: u64,
+    ) {
         let min_timestamp_ms =
             checkpoint.timestamp_ms.saturating_sub(max_key_age_ms / RENEWAL_COUNT);
-        let claim_write =
-            |stored_ms| (stored_ms < min_timestamp_ms).then_some(checkpoint.timestamp_ms);
+        let max_timestamp_ms = checkpoint.timestamp_ms.max(now_ms + MAX_CLOCK_LAG_MS);
+        let claim_write = |stored_ms| {
+            let is_current = (min_timestamp_ms..=max_timestamp_ms).contains(&stored_ms);
+            (!is_current).then_some(checkpoint.timestamp_ms)
+        };
         let stored_ms = &self.stored_timestamp_ms;
         if stored_ms.fetch_update(Ordering::Relaxed, Ordering::Relaxed, claim_write).is_ok()
             && let Err(error) = self.write_checkpoint(checkpoint)

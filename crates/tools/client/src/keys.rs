@@ -59,7 +59,9 @@ impl Client {
         };
         if let Some(store) = &self.checkpoint_store {
             let max_key_age_ms = self.get_genesis().get_max_key_age_ms();
-            store.renew_checkpoint(&self.verifier.get_checkpoint(), max_key_age_ms);
+            let (checkpoint, now_ms) =
+                (self.verifier.get_checkpoint(), self.verifier.get_time_ms());
+            store.renew_checkpoint(&checkpoint, max_key_age_ms, now_ms);
         }
         Ok(state)
     }

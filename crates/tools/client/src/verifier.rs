@@ -18,7 +18,7 @@ use crate::trusted_keys::TrustedKeys;
 /// Maximum number of valid state certificates and beacons that the verifier caches.
 const MAX_CACHED_CERTIFICATE_COUNT: usize = 128;
 /// A local clock that is further behind a certified timestamp cannot judge the age of keys.
-const MAX_CLOCK_LAG_MS: u64 = 3_600_000;
+pub(crate) const MAX_CLOCK_LAG_MS: u64 = 3_600_000;
 
 /// A state that passed [`Verifier::verify_state`]. It is final, but not necessarily recent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -3,6 +3,7 @@
 import { hashParts } from '../crypto/hash.js';
 import { hashLeaf, MerkleFrontier } from '../crypto/merkle.js';
 import { FormatError } from '../errors.js';
+import { getProtocolVersion } from '../protocol-version.js';
 import {
   type CertifiedState,
   GROUP_KEY,
@@ -35,7 +36,7 @@ const TEXT_FORM = /^(\d{1,15}):(\d{1,15}):([0-9a-f]{64})?:([0-9a-f]{64})$/;
  */
 export interface Checkpoint {
   height: number;
-  /** Confirmed time of the block, from which the keys age. */
+  /** Time from which the keys age: the block's timestamp, or its confirmed time under version 4. */
   timestampMs: number;
   /** Hash of the chain ID and the history root; `null` at genesis and under protocol version 1. */
   historyHash: Hex | null;
@@ -128,7 +129,7 @@ export function createGenesisCheckpoint(
   return createCheckpoint(chainId, block, computeKeysRoot(groupKeys));
 }
 
-/** Returns the time by which draws close and keys age. Unlike the timestamp, it never falls. */
+/** Returns the time by which draws close. Unlike the timestamp, it never falls. */
 export function getConfirmedTimeMs({ certificate, summary }: CertifiedState): number {
   const { height, timestampMs } = certificate.statement;
   return height > 0 && summary.extension ? summary.extension.confirmedTimeMs : timestampMs;
@@ -138,7 +139,11 @@ export function createStateCheckpoint(chainId: Hex, state: CertifiedState): Chec
   const { certificate, summary } = state;
   const block = {
     height: certificate.statement.height,
-    timestampMs: getConfirmedTimeMs(state),
+    // From protocol version 5, bonds stay locked for an evidence period after the timestamp.
+    timestampMs:
+      getProtocolVersion(summary) >= 5
+        ? certificate.statement.timestampMs
+        : getConfirmedTimeMs(state),
     historyHash: hashHistoryRoot(chainId, summary.history),
   };
   return createCheckpoint(chainId, block, summary.groupKeys);

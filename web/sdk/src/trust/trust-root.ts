@@ -17,7 +17,7 @@ import {
 } from './checkpoint.js';
 import { type CheckpointStore, getDefaultCheckpointStore } from './checkpoint-store.js';
 import { checkCheckpointUrl, fetchCheckpoint } from './checkpoint-url.js';
-import { TrustedKeys } from './trusted-keys.js';
+import { MAX_CLOCK_LAG_MS, TrustedKeys } from './trusted-keys.js';
 
 /** Number of steps after which a node may end a key path early. */
 export const PARTIAL_PATH_STEP_COUNT = 64;
@@ -147,7 +147,10 @@ export class TrustRoot {
   async #renewStoredCheckpoint(): Promise<void> {
     const { checkpoint } = this;
     const minIntervalMs = getMaxKeyAgeMs(this.genesis) / RENEWAL_COUNT;
-    if (checkpoint.timestampMs - this.#storedTimestampMs <= minIntervalMs) return;
+    // A stored checkpoint that is far ahead of the clock is from a corrected clock step.
+    const maxTimestampMs = Math.max(checkpoint.timestampMs, Date.now() + MAX_CLOCK_LAG_MS);
+    const storedMs = this.#storedTimestampMs;
+    if (storedMs >= checkpoint.timestampMs - minIntervalMs && storedMs <= maxTimestampMs) return;
     this.#storedTimestampMs = checkpoint.timestampMs;
     try {
       await this.#store?.saveCheckpoint(this.chainId, formatCheckpointText(checkpoint));

@@ -23,7 +23,7 @@ import { verifyKeyPath } from './key-path.js';
 /** Maximum number of valid state certificates in the cache. */
 const MAX_CACHED_CERTIFICATE_COUNT = 128;
 /** A clock that is further behind the chain cannot judge the age of a key. */
-const MAX_CLOCK_LAG_MS = 3_600_000;
+export const MAX_CLOCK_LAG_MS = 3_600_000;
 
 /** A key, with the newest block at which its group is known to have been active. */
 interface TrustedKey extends GroupKey {

@@ -10,8 +10,9 @@ use dervanta_crypto::merkle::MerkleRoot;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ExtensionParameter, Height, LANE_COUNT, LaneBatch, LaneSegment, MAX_SALE_DELAY_MS, Parameters,
-    ProtocolVersion, RootKind, StateStatement, StateSummary, compute_list_root,
+    ExtensionParameter, GenesisHeader, Height, LANE_COUNT, LaneBatch, LaneSegment,
+    MAX_SALE_DELAY_MS, Parameters, ProtocolVersion, RootKind, StateStatement, StateSummary,
+    compute_list_root,
 };
 
 /// Time that delayed purchases get to reach their draws, after a gap or a congested block.
@@ -49,26 +50,23 @@ impl Parameters {
             self.get_jump_threshold_ms()
         }
     }
-
-    /// Returns how much of its rise a block of `version` holds, if its timestamp is over the maximum
-    /// age of keys after its parent's confirmed time. `excess_ms` is the block's own part.
-    fn get_max_jump_ms(&self, version: ProtocolVersion, excess_ms: u64) -> u64 {
-        let max_key_age_ms = self.get_max_key_age_ms();
-        // No operator has confirmed this block, so as much as possible must stay reversible.
-        let is_parent_current = excess_ms.saturating_add(self.round_interval_ms) <= max_key_age_ms;
-        if version.locks_bonds_by_timestamp() && is_parent_current {
-            excess_ms.max(max_key_age_ms - max_key_age_ms / 8)
-        } else {
-            max_key_age_ms / 2
-        }
-    }
 }
 
 impl StateSummary {
-    /// Returns the time from which the keys of this state age. `statement` certifies this state.
+    /// Returns the confirmed time of this state, which `statement` certifies.
     pub fn get_confirmed_time_ms(&self, statement: &StateStatement) -> u64 {
         let extension = self.extension.as_ref().filter(|_| statement.height > Height(0));
         extension.map_or(statement.timestamp_ms, |extension| extension.confirmed_time_ms)
+    }
+
+    /// Returns [`ChainTime::get_lock_time_ms`] of this state, which `statement` certifies.
+    pub fn get_lock_time_ms(&self, statement: &StateStatement) -> u64 {
+        let roots = self.extension.as_ref().map_or(&[][..], |extension| &extension.roots);
+        if ProtocolVersion::from_roots(roots).locks_bonds_by_timestamp() {
+            statement.timestamp_ms
+        } else {
+            self.get_confirmed_time_ms(statement)
+        }
     }
 }
 
@@ -150,17 +148,24 @@ pub struct ChainTime {
     timestamp_ms: u64,
     /// `None` at genesis and before protocol version 4.
     deferrals: Option<TimeDeferrals>,
+    /// Whether this is the genesis of a relaunch, which has draws and expiring records.
+    is_relaunch: bool,
 }
 
 impl ChainTime {
-    /// Returns the time of a genesis, or of a block before protocol version 4.
+    /// Returns the time of a block before protocol version 4.
     pub fn new(timestamp_ms: u64) -> Self {
-        Self { timestamp_ms, deferrals: None }
+        Self { timestamp_ms, ..Self::default() }
+    }
+
+    /// Returns the time of height 0.
+    pub fn from_genesis(genesis: &GenesisHeader) -> Self {
+        Self { is_relaunch: !genesis.previous_chains.is_empty(), ..Self::new(genesis.timestamp_ms) }
     }
 
     /// Returns the time of a block whose state holds `deferrals`.
     pub fn from_deferrals(timestamp_ms: u64, deferrals: TimeDeferrals) -> Self {
-        Self { timestamp_ms, deferrals: Some(deferrals) }
+        Self { deferrals: Some(deferrals), ..Self::new(timestamp_ms) }
     }
 
     /// Returns what the state stores besides the timestamp.
@@ -184,7 +189,7 @@ impl ChainTime {
         period.map_or_else(|| self.get_confirmed_time_ms(), |period| period.closing_time_ms)
     }
 
-    /// Returns the time from which a node ages its own tip, if that is this block of `version`. The
+    /// Returns the time from which the keys and the checkpoint of this block of `version` age. The
     /// bonds of its validators and groups stay locked for an evidence period from then.
     pub fn get_lock_time_ms(&self, version: ProtocolVersion) -> u64 {
         if version.locks_bonds_by_timestamp() {
@@ -270,16 +275,16 @@ impl ChainTime {
         deferrals.held_jumps.retain(|jump| jump.release_height > height);
         let mut duration_ms = excess_ms;
         let age_ms = timestamp_ms.saturating_sub(self.get_confirmed_time_ms());
-        if age_ms > parameters.get_max_key_age_ms() {
-            // Clients age keys from the confirmed time, so holding everything would expire new keys.
+        let max_key_age_ms = parameters.get_max_key_age_ms();
+        let holds_any_jump = version.locks_bonds_by_timestamp();
+        if age_ms > max_key_age_ms && height == Height(1) && !(holds_any_jump && self.is_relaunch) {
             // A testnet's genesis has a fixed date, and its draws must close on time from the start.
+            duration_ms = 0;
+        } else if age_ms > max_key_age_ms && !holds_any_jump {
+            // Keys age from the confirmed time, so holding everything would expire new ones.
             deferrals.held_jumps.clear();
-            let max_duration_ms = if height == Height(1) {
-                0
-            } else {
-                parameters.get_max_jump_ms(version, excess_ms)
-            };
-            duration_ms = age_ms.saturating_sub(parameters.round_interval_ms).min(max_duration_ms);
+            duration_ms =
+                age_ms.saturating_sub(parameters.round_interval_ms).min(max_key_age_ms / 2);
         }
         if duration_ms > threshold_ms {
             let release_height = Height(height.0 + parameters.get_jump_hold_length());

@@ -132,9 +132,23 @@ fn error_after_an_expired_tip_is_reversible_up_to_half_the_age_of_keys() {
     assert_eq!(TestChain::new().append_block(max_age_ms)[1], ROUND_MS);
     let true_time_ms = max_age_ms + 1;
     for error_ms in [0, HOUR_MS, max_age_ms / 2] {
-        let mut chain = TestChain::new();
+        let mut chain = TestChain { version: V4, ..TestChain::new() };
         let [timestamp_ms, confirmed_time_ms, _] = chain.append_block(true_time_ms + error_ms);
         assert_eq!(timestamp_ms - confirmed_time_ms, max_age_ms / 2);
+        for clock_ms in (1..=HOLD_LENGTH).map(|index| true_time_ms + index * ROUND_MS) {
+            assert_eq!(chain.append_block(clock_ms)[0], clock_ms, "error_ms={error_ms}");
+        }
+        let expected_time_ms = START_MS + true_time_ms + HOLD_LENGTH * ROUND_MS;
+        assert_eq!(chain.time.get_confirmed_time_ms(), expected_time_ms);
+    }
+}
+
+#[test]
+fn error_of_any_length_after_an_expired_tip_is_reversible() {
+    let true_time_ms = Parameters::default().get_max_key_age_ms() + 1;
+    for error_ms in [0, HOUR_MS, true_time_ms, 400 * 24 * HOUR_MS] {
+        let mut chain = TestChain::new();
+        assert_eq!(chain.append_block(true_time_ms + error_ms)[1], ROUND_MS);
         for clock_ms in (1..=HOLD_LENGTH).map(|index| true_time_ms + index * ROUND_MS) {
             assert_eq!(chain.append_block(clock_ms)[0], clock_ms, "error_ms={error_ms}");
         }
@@ -149,6 +163,17 @@ fn confirms_the_first_block_of_an_expired_genesis() {
     let mut chain = TestChain { height, time, ..TestChain::new() };
     let clock_ms = chain.parameters.get_max_key_age_ms() + 1;
     assert_eq!(chain.append_block(clock_ms)[1], clock_ms);
+}
+
+#[test]
+fn error_at_the_launch_of_an_expired_relaunch_is_reversible() {
+    for version in [V4, V5] {
+        let time = ChainTime { is_relaunch: true, ..ChainTime::new(START_MS) };
+        let mut chain = TestChain { version, height: Height(0), time, ..TestChain::new() };
+        let true_time_ms = chain.parameters.get_max_key_age_ms() + 1;
+        let confirmed_time_ms = chain.append_block(true_time_ms + HOUR_MS)[1];
+        assert_eq!(confirmed_time_ms <= true_time_ms, version == V5, "{version:?}");
+    }
 }
 
 #[test]
@@ -306,7 +331,9 @@ fn pauses_of_four_days_in_a_row_expire_no_tip() {
             let age_ms = START_MS + clock_ms - chain.time.get_lock_time_ms(version);
             assert_eq!(age_ms <= max_key_age_ms, version == V5, "{version:?} clock_ms={clock_ms}");
             // Clients accept the new state.
-            assert!(clock_ms - chain.append_block(clock_ms)[1] < max_key_age_ms * 9 / 10);
+            chain.append_block(clock_ms);
+            let age_ms = START_MS + clock_ms - chain.time.get_lock_time_ms(version);
+            assert!(age_ms < max_key_age_ms * 9 / 10);
         }
     }
 }
@@ -322,8 +349,7 @@ fn step_that_suspends_no_validator_is_reversible_after_a_long_pause() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the second step confirms a future time")]
-fn known_issue_two_clock_steps_of_six_days_confirm_a_future_time() {
+fn two_clock_steps_of_six_days_confirm_no_future_time() {
     const STEP_MS: u64 = 6 * 24 * HOUR_MS;
     let [former_time_ms, confirmed_time_ms] = [V4, V5].map(|version| {
         let mut chain =
@@ -338,19 +364,25 @@ fn known_issue_two_clock_steps_of_six_days_confirm_a_future_time() {
         chain.time.get_confirmed_time_ms() - START_MS
     });
     assert!(former_time_ms <= 2 * ROUND_MS);
-    assert!(
-        confirmed_time_ms <= 2 * ROUND_MS,
-        "known issue: the second step confirms a future time"
-    );
+    assert!(confirmed_time_ms <= 2 * ROUND_MS, "the second step confirms a future time");
 }
 
+/// Covers every sequence of 6 pauses and steps, of which none expires the tip by itself.
 #[test]
-#[should_panic(expected = "known issue: the checkpoint expires in the second pause")]
-fn known_issue_two_pauses_of_four_days_expire_a_checkpoint() {
-    let chain = create_resumed_chain(V5);
-    let age_ms = START_MS + 2 * PAUSE_MS - chain.time.get_confirmed_time_ms();
-    assert!(
-        age_ms <= chain.parameters.get_max_key_age_ms(),
-        "known issue: the checkpoint expires in the second pause"
-    );
+fn pauses_and_steps_that_add_up_confirm_no_future_time() {
+    const EVENT_COUNT: u32 = 6;
+    let max_ms = Parameters::default().get_max_key_age_ms() - ROUND_MS;
+    let events_ms = [(0, 0), (HOUR_MS, 0), (max_ms, 0), (0, HOUR_MS), (0, PAUSE_MS), (0, max_ms)];
+    for schedule in 0..events_ms.len().pow(EVENT_COUNT) {
+        let mut chain = TestChain { parameters: Parameters::default(), ..TestChain::new() };
+        let (mut true_time_ms, mut error_ms) = (0, 0);
+        for index in 0..EVENT_COUNT {
+            let (pause_ms, step_ms) = events_ms[schedule / 6_usize.pow(index) % 6];
+            (true_time_ms, error_ms) = (true_time_ms + ROUND_MS + pause_ms, error_ms + step_ms);
+            let confirmed_time_ms = chain.append_block(true_time_ms + error_ms)[1];
+            assert!(confirmed_time_ms <= true_time_ms, "schedule={schedule} index={index}");
+        }
+        let clock_ms = true_time_ms + ROUND_MS;
+        assert_eq!(chain.append_block(clock_ms)[0], clock_ms, "schedule={schedule}");
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use dervanta_simulator::{Fault, Simulation, SimulationConfig};
+use dervanta_simulator::{Behaviour, Fault, Simulation, SimulationConfig};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -111,6 +111,76 @@ fn random_pauses_and_steps_confirm_no_future_time() -> TestResult {
             }
             set_clock_offsets(&mut simulation, 0..VALIDATOR_COUNT, 0);
             run_blocks(&mut simulation, 3)?;
+        }
+    }
+    Ok(())
+}
+
+/// Gives each clock `offset_ms`, at random times within `spread_ms`.
+fn step_clocks(
+    simulation: &mut Simulation,
+    random: &mut ChaCha8Rng,
+    offset_ms: i64,
+    spread_ms: u64,
+) -> TestResult {
+    for index in 0..VALIDATOR_COUNT {
+        simulation.apply_fault(Fault::SetClockOffset(index, offset_ms));
+        let delay_ms = random.random_range(0..=spread_ms / VALIDATOR_COUNT as u64);
+        simulation.run_for(Duration::from_millis(delay_ms))?;
+    }
+    Ok(())
+}
+
+/// Runs steps, corrections and pauses in a row, at the least and the greatest length of a jump that
+/// needs no operator. Two validators propose with `behaviour`.
+fn check_steps_and_pauses(seed: u64, behaviour: Option<Behaviour>) -> TestResult {
+    let (mut simulation, mut random) = (start_chain(seed)?, ChaCha8Rng::seed_from_u64(seed));
+    if let Some(behaviour) = behaviour {
+        (0..2).for_each(|index| simulation.corrupt_node(index, [behaviour].into()));
+    }
+    let max_jump_ms = 7 * DAY_MS / 32 * 31 - 300_000;
+    // To a node, the pause of its virtual machine is a step. Its length is part of the true time.
+    let (mut paused_ms, mut error_ms) = (0, 0);
+    for event_index in 0..16 {
+        let jumps_ms = [30_001, 31_000, 35_001, 41_000, 3_600_000, 4 * DAY_MS, max_jump_ms];
+        let jump_ms = jumps_ms[random.random_range(0..jumps_ms.len())];
+        let kind = random.random_range(0..6);
+        match kind {
+            0..=1 => error_ms += jump_ms,
+            2..=3 => error_ms = 0,
+            4 => paused_ms += jump_ms,
+            _ => {}
+        }
+        simulation.run_for(Duration::from_millis(random.random_range(0..5000)))?;
+        let spread_ms = [0, 0, 2000, 20_000][random.random_range(0..4)];
+        step_clocks(&mut simulation, &mut random, paused_ms + error_ms, spread_ms)?;
+        if kind == 5 || random.random_bool(0.2) {
+            let duration = Duration::from_secs(random.random_range(1..100));
+            pause_chain(&mut simulation, random.random_range(0..5), duration)?;
+        }
+        let context = format!("seed {seed}, {behaviour:?}, event {event_index}");
+        for block_index in 0..random.random_range(3..6) {
+            run_blocks(&mut simulation, 1)?;
+            let true_time_ms = get_true_time_ms(&simulation) as i64 + paused_ms;
+            let state = simulation.get_state();
+            let lead_ms = state.get_confirmed_time_ms() as i64 - true_time_ms;
+            assert!(lead_ms <= 1000, "{context}: the confirmed time is {lead_ms} ms ahead");
+            let offset_ms = state.tip.timestamp_ms as i64 - true_time_ms - error_ms;
+            assert!(
+                block_index < 2 || offset_ms.abs() < 30_000,
+                "{context}: offset_ms={offset_ms}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn steps_and_pauses_in_a_row_at_their_limits_confirm_no_future_time() -> TestResult {
+    for seed in 0..2 {
+        for behaviour in [None, Some(Behaviour::BackdatedProposal), Some(Behaviour::FutureProposal)]
+        {
+            check_steps_and_pauses(seed, behaviour)?;
         }
     }
     Ok(())

@@ -113,6 +113,18 @@ fn write_faketime_wrapper(offset_path: &Path) -> PathBuf {
 #[tokio::test]
 #[cfg_attr(not(target_os = "linux"), ignore = "needs LD_PRELOAD")]
 async fn corrected_step_of_all_clocks_closes_no_draw_and_needs_no_restart() {
+    check_draw_across_clock_steps(&[7200, 0, 200, 0]).await;
+}
+
+/// The last step expires the tip, which a devnet confirms by itself.
+#[tokio::test]
+#[cfg_attr(not(target_os = "linux"), ignore = "needs LD_PRELOAD")]
+async fn corrected_steps_beyond_the_evidence_period_close_no_draw() {
+    check_draw_across_clock_steps(&[6, 12, 400, 0].map(|day_count| day_count * 86_400)).await;
+}
+
+/// Gives all wall clocks each of `offsets_seconds`, and requires a draw to close on time afterwards.
+async fn check_draw_across_clock_steps(offsets_seconds: &[u64]) {
     let directory = tempfile::tempdir().unwrap();
     let offset_path = directory.path().join("offset");
     let set_offset = |offset_seconds: u64| {
@@ -124,7 +136,7 @@ async fn corrected_step_of_all_clocks_closes_no_draw_and_needs_no_restart() {
     let network = TestNetwork::start(|options| options.node_executable = Some(executable)).await;
     let (client, close_time_ms) = create_draw(&network, 90_000).await;
     let node = network.get_genesis_node(0);
-    for offset_seconds in [7200, 0, 200, 0] {
+    for &offset_seconds in offsets_seconds {
         set_offset(offset_seconds);
         let is_current = |status: &api::StatusResponse| {
             let expected_ms = get_unix_time_ms() + 1000 * offset_seconds;

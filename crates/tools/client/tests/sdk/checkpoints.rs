@@ -102,11 +102,13 @@ fn ages_each_key_from_the_block_that_proved_it() {
     );
 }
 
-/// The timestamp can fall again, and the bonds then unlock an evidence period after the confirmed time.
+/// The timestamp can fall again. Under version 4, bonds then unlock an evidence period after the
+/// confirmed time.
 #[test]
 fn ages_keys_from_the_confirmed_time() {
     let chain = create_old_chain(EVIDENCE_PERIOD / 2);
     let mut chain = chain.lock();
+    chain.version = 4;
     let confirmed_time_ms = chain.genesis.timestamp_ms + 10_000;
     let jump_ms = 2 * 86_400_000;
     (chain.fixed_timestamp_ms, chain.held_jump_ms) = (Some(confirmed_time_ms + jump_ms), jump_ms);
@@ -118,6 +120,53 @@ fn ages_keys_from_the_confirmed_time() {
         let later_verifier = Verifier::new(chain.genesis.clone()).with_time(time_ms);
         assert_eq!(later_verifier.trust_checkpoint(verifier.get_checkpoint()).is_ok(), expected);
     }
+}
+
+#[test]
+fn two_pauses_of_four_days_expire_no_checkpoint() {
+    const PAUSE_MS: u64 = 4 * 86_400_000;
+    let chain = create_chain(5000);
+    let mut chain = chain.lock();
+    let mut checkpoint = Checkpoint::from_genesis(&chain.genesis);
+    for held_jump_ms in [PAUSE_MS, 2 * PAUSE_MS, 3 * PAUSE_MS] {
+        let time_ms = chain.genesis.timestamp_ms + 10_000 + held_jump_ms;
+        (chain.fixed_timestamp_ms, chain.held_jump_ms) = (Some(time_ms), held_jump_ms);
+        chain.produce_block(&[]);
+        let verifier = Verifier::new(chain.genesis.clone()).with_time(time_ms);
+        verifier.trust_checkpoint(checkpoint).unwrap();
+        let group_keys = chain.genesis.group_keys.clone();
+        let start_keys = compute_list_root(&group_keys);
+        let path = KeyPath { start_keys, steps: Vec::new(), group_keys };
+        verifier.apply_key_path(&checkpoint, &path).unwrap();
+        verifier.verify_state(&chain.get_state()).unwrap();
+        checkpoint = verifier.get_checkpoint();
+        let expiry_ms = time_ms + chain.genesis.get_max_key_age_ms();
+        assert!(checkpoint.is_expired(&chain.genesis, expiry_ms + 1));
+    }
+}
+
+#[tokio::test]
+async fn replaces_a_stored_checkpoint_from_a_corrected_clock_step() {
+    let (chain, directory) = (create_chain(5000), tempfile::tempdir().unwrap());
+    let step_ms = 12 * 86_400_000;
+    let (chain_id, future_checkpoint) = {
+        let mut chain = chain.lock();
+        let time_ms = clock::get_unix_time_ms() + step_ms;
+        (chain.fixed_timestamp_ms, chain.held_jump_ms) = (Some(time_ms), step_ms);
+        chain.produce_block(&[]);
+        let checkpoint = chain.get_checkpoint();
+        (chain.fixed_timestamp_ms, chain.held_jump_ms) = (Some(time_ms - step_ms + 5000), 0);
+        chain.produce_block(&[]);
+        (chain.chain_id, checkpoint)
+    };
+    let path = directory.path().join(chain_id.to_string());
+    std::fs::write(path, future_checkpoint.to_string()).unwrap();
+    let checkpoint_directory = Some(directory.path().into());
+    let config = ClientConfig { checkpoint_directory, ..create_config(&chain, &[Honest]).await };
+    Client::connect(config).await.unwrap().get_state().await.unwrap();
+    let stored_checkpoint =
+        dervanta_client::CheckpointStore::new(directory.path(), &chain_id).load_checkpoint();
+    assert_eq!(stored_checkpoint, Some(chain.lock().get_checkpoint()));
 }
 
 #[tokio::test]

@@ -143,7 +143,7 @@ impl Model {
             prices: Prices::default(),
             counts_by_expiry: HashMap::new(),
             receipts: HashMap::new(),
-            timeline: Timeline::new(header.timestamp_ms),
+            timeline: Timeline::new(header.timestamp_ms, !header.previous_chains.is_empty()),
             chain_id: header.compute_chain_id(),
             parameters: header.parameters.clone(),
         };

@@ -20,10 +20,11 @@ pub(super) struct Timeline {
     congestion_end_ms: u64,
     /// The attested time of the membership after the last block.
     pub attested_time_ms: u64,
+    is_relaunch: bool,
 }
 
 impl Timeline {
-    pub fn new(timestamp_ms: u64) -> Self {
+    pub fn new(timestamp_ms: u64, is_relaunch: bool) -> Self {
         let (confirmed_time_ms, closing_time_ms) = (timestamp_ms, timestamp_ms);
         let genesis = BlockTimes { timestamp_ms, confirmed_time_ms, closing_time_ms };
         Self {
@@ -32,6 +33,7 @@ impl Timeline {
             grace_end_ms: 0,
             congestion_end_ms: 0,
             attested_time_ms: 0,
+            is_relaunch,
         }
     }
 
@@ -76,15 +78,10 @@ impl Timeline {
         let (height, parent) = (self.blocks.len() as u64, self.get_current_times());
         let period_ms = parameters.evidence_period * parameters.round_interval_ms;
         let max_age_ms = period_ms - period_ms / 32;
-        if timestamp_ms > parent.confirmed_time_ms + max_age_ms {
+        let has_limit = version == 4 || (height == 1 && !self.is_relaunch);
+        if has_limit && timestamp_ms > parent.confirmed_time_ms + max_age_ms {
             let min_time_ms = parent.confirmed_time_ms + parameters.round_interval_ms;
-            let mut max_jump_ms = max_age_ms / 2;
-            if version >= 5 && timestamp_ms <= parent.timestamp_ms + max_age_ms {
-                let round_end_ms = parent.timestamp_ms + parameters.round_interval_ms;
-                max_jump_ms =
-                    timestamp_ms.saturating_sub(round_end_ms).max(max_age_ms - max_age_ms / 8);
-            }
-            let jump_ms = timestamp_ms.saturating_sub(min_time_ms).min(max_jump_ms);
+            let jump_ms = timestamp_ms.saturating_sub(min_time_ms).min(max_age_ms / 2);
             let is_held = height > 1 && jump_ms > compute_threshold_ms(parameters);
             return BTreeMap::from_iter(is_held.then_some((height, jump_ms)));
         }
@@ -159,5 +156,19 @@ fn compute_fall_threshold_ms(parameters: &Parameters, version: u32) -> u64 {
     match version {
         ..=4 => compute_threshold_ms(parameters),
         5.. => parameters.round_interval_ms + 8 * parameters.network_delay_ms,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holds_the_first_jump_of_an_expired_genesis_only_at_a_relaunch_of_version_5() {
+        for (version, is_relaunch, expected_count) in [(4, true, 0), (5, false, 0), (5, true, 1)] {
+            let timeline = Timeline::new(0, is_relaunch);
+            let jumps_ms = timeline.compute_jumps(&Parameters::default(), version, 1 << 40);
+            assert_eq!(jumps_ms.len(), expected_count, "version={version}");
+        }
     }
 }
