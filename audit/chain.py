@@ -3,8 +3,9 @@
 from dataclasses import dataclass
 
 from audit import encoding
+from audit.attestations import Attestations, compute_quorum
 from audit.blocks import parse_body
-from audit.chain_time import Attestations, BlockTime
+from audit.chain_time import BlockTime
 from audit.channel_order import BlockEntry, defer_early_entries
 from audit.crypto import Sampler, compute_root, hash_bytes, hash_parts
 from audit.encoding import Json
@@ -128,7 +129,7 @@ class Chain:
         require_fields("genesis", genesis["state"]["ledger"], self.blocks[0].ledger_summary)
         # The height, the index within the block, and the receipt, by transaction ID.
         self.receipts: dict[str, tuple[int, int, Json]] = {}
-        self._attestations = Attestations()
+        self._attestations = Attestations(self.id, self._reference["validators"])
         for height in range(1, tip_state["certificate"]["statement"]["height"] + 1):
             self._append_block(height)
 
@@ -188,6 +189,13 @@ class Chain:
         if height > 1:
             vote = {"height": height - 1, "kind": {"commit": header["parent_id"]}}
             require_fields("a parent certificate", header["parent_certificate"]["vote"], vote)
+            # No proof covers the validators' terms, so each certificate must agree with them.
+            signer_count = int(header["parent_certificate"]["signers"], 16).bit_count()
+            validator_count = len(self._attestations.list_validators(height - 1))
+            require_true(
+                compute_quorum(validator_count) <= signer_count <= validator_count,
+                f"block {height - 1} has {signer_count} signers of {validator_count} validators",
+            )
 
     def _verify_time(self, header: Json) -> BlockTime:
         rules, parent = self.ledger.time_rules, self.blocks[-1].time
@@ -196,14 +204,10 @@ class Chain:
         has_backlog = any(batch.leaves_backlog for batch in batches)
         extension = self._reference["summaries"][header["height"] - 1].get("extension")
         certified_time_ms = extension["confirmed_time_ms"] if extension else header["timestamp_ms"]
-        attested_time_ms = min(self._attestations.max_time_ms, certified_time_ms)
+        attested_time_ms = self._attestations.attested_time_ms
         time = rules.compute_block_time(parent, header, has_backlog, attested_time_ms)
         require_equal("the confirmed time", certified_time_ms, time.confirmed_time_ms)
-        if header["version"] >= 5 and header["parent_certificate"]:
-            signer_count = int(header["parent_certificate"]["signers"] or "0", 16).bit_count()
-            self._attestations.record_block(
-                b"".join(batch.entries for batch in batches), signer_count
-            )
+        self._attestations.record_block(header["height"], time, [each.entries for each in batches])
         description = f"block {header['height']} has {time} after {parent}"
         require_true(
             rules.is_timestamp_valid(parent, time),

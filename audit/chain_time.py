@@ -1,12 +1,8 @@
 """A model of docs/spec/time.md."""
 
-import re
 from dataclasses import dataclass
 
 from audit.encoding import Json
-
-# A validator transaction: its sender, its signed height, and a heartbeat that attests a time.
-ATTESTATION_PATTERN = re.compile(rb"\x01(.)[\x80-\xff]*[\x00-\x7f]\x00min-time(.{8})", re.DOTALL)
 
 
 @dataclass(frozen=True)
@@ -37,26 +33,6 @@ def limit_jumps(jumps: list[tuple[int, int]], max_sum_ms: int) -> list[tuple[int
             held_jumps.append((height, min(duration_ms, max_sum_ms)))
         max_sum_ms -= duration_ms
     return held_jumps
-
-
-class Attestations:
-    """Bounds the attested time. The audit has no model of the validator set, so it takes the size
-    of the set from a certificate's signers, and accepts any lower time."""
-
-    def __init__(self) -> None:
-        self.max_time_ms = 0
-        self._times_ms: dict[int, int] = {}
-
-    def record_block(self, entries: bytes, signer_count: int) -> None:
-        for match in ATTESTATION_PATTERN.finditer(entries):
-            sender, time_ms = match[1][0], int.from_bytes(match[2])
-            self._times_ms[sender] = max(time_ms, self._times_ms.get(sender, 0))
-        # The set of the block can have one validator fewer than that of its parent's certificate.
-        required_count = max(1, (signer_count + 1) // 3)
-        if len(self._times_ms) >= required_count:
-            self.max_time_ms = max(
-                self.max_time_ms, sorted(self._times_ms.values())[-required_count]
-            )
 
 
 class TimeRules:
@@ -92,12 +68,10 @@ class TimeRules:
             if duration_ms > shortfall_ms and height < jump_height + self._hold_length:
                 jumps.append((jump_height, duration_ms - shortfall_ms))
             shortfall_ms = max(0, shortfall_ms - duration_ms)
-        if timestamp_ms > parent.confirmed_time_ms + self._max_key_age_ms:
+        is_expired = timestamp_ms > parent.confirmed_time_ms + self._max_key_age_ms
+        if is_expired and (version == 4 or height == 1):
             unconfirmed_ms = excess_ms + parent.timestamp_ms - parent.confirmed_time_ms
-            max_held_ms = self._max_key_age_ms // 2
-            if version >= 5 and timestamp_ms <= parent.timestamp_ms + self._max_key_age_ms:
-                max_held_ms = max(excess_ms, self._max_key_age_ms - self._max_key_age_ms // 8)
-            held_ms = min(unconfirmed_ms, max_held_ms)
+            held_ms = min(unconfirmed_ms, self._max_key_age_ms // 2)
             jumps = [(height, held_ms)] if height > 1 and held_ms > self._threshold_ms else []
         jumps = limit_jumps(jumps, timestamp_ms - attested_time_ms)
         is_gap = not 0 <= excess_ms <= self.close_tolerance_ms

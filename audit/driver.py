@@ -158,6 +158,19 @@ class Driver:
             await asyncio.sleep(duration_s)
         await self.recover_nodes(f"End of partition {sides}")
 
+    async def pause_chain(self, running_count: int, duration_s: float) -> int:
+        """Kills all nodes but `running_count`. Returns the jumps that are held 20 blocks later."""
+        killed = self.cluster.all_nodes[running_count:]
+        self.cluster.kill_nodes(killed)
+        with self.record_outage([self.exclude_nodes(killed)]):
+            await asyncio.sleep(duration_s)
+        await self.recover_nodes(f"Restart of {killed}")
+        await self.wait_for_height(self.workload.height + 20)
+        state = (await fetch_from_archive(self.client, "state"))["state"]
+        timestamp_ms: int = state["certificate"]["statement"]["timestamp_ms"]
+        confirmed_time_ms: int = state["summary"]["extension"]["confirmed_time_ms"]
+        return timestamp_ms - confirmed_time_ms
+
     async def restart_indexes(self, index: DiskState) -> None:
         """Restarts an archive and a pruning node with their blocks, but without their index."""
         nodes = self.cluster.correct_indexed_nodes[1:3]

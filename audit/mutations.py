@@ -158,6 +158,8 @@ def corrupt_reference(record: Record, chain: Chain) -> Iterator[Mutation]:
     other_beacon = chain.blocks[1].beacon["signature"]
     yield change_reference("blocks.2.header.beacon", lambda _: other_beacon, "not sign beacon 3")
 
+    yield change_reference("validators", lambda validators: validators[:4], "of 4 validators")
+
     transaction = next(each for each in record.transactions if each.id in chain.receipts)
     signature = transaction.encoded[-128:]
     yield change_reference(

@@ -40,6 +40,8 @@ async def download_chain(client: Client) -> None:
     tip_height = certificate["statement"]["height"]
     key_path_target = f"key-path?from=0&group={certificate['group_id']}"
     reference["key_path"] = await fetch_from_archive(client, key_path_target)
+    validators = await fetch_from_archive(client, f"validators?min_height={tip_height}")
+    reference["validators"] = validators["entries"]
     for name, target in {
         "blocks": "blocks/{}",
         "bodies": "blocks/{}/body",

@@ -9,6 +9,7 @@ from audit.record import DOUBLE_NOTARIZATION_MESSAGE
 
 BYZANTINE_NODES = [3, 6, 9]
 LONG_PARTITION_S = 18  # Exceeds the age up to which a node serves its state as current.
+LONG_PAUSE_S = 35  # Exceeds the threshold of a jump.
 SNAPSHOT_SYNC_HEIGHT = 85  # High enough for an empty node to install a snapshot.
 MIN_FINAL_HEIGHT = 55  # High enough for the readers to get each kind of response.
 
@@ -50,6 +51,15 @@ async def run_crash_schedule(driver: Driver) -> None:
     cluster.start_node(empty_node, "empty")
     cluster.start_node(old_node, "old")
     await driver.recover_nodes(f"Restart of all, {empty_node} and {old_node} with lost data")
+
+
+async def run_pause_schedule(driver: Driver) -> None:
+    """Lets enough validators run through one pause to attest it, and one fewer through another."""
+    await driver.wait_for_height(MIN_FINAL_HEIGHT)
+    held_ms = await driver.pause_chain(4, LONG_PAUSE_S)
+    if held_ms >= 1000 * LONG_PAUSE_S:
+        raise RuntimeError(f"4 validators have not attested a jump of {held_ms} ms")
+    await driver.pause_chain(3, LONG_PAUSE_S)
 
 
 async def run_byzantine_schedule(driver: Driver) -> None:
@@ -152,6 +162,7 @@ class Scenario:
 SCENARIOS = {
     # Three stopped nodes can take a group of 6 below its threshold while a quorum runs.
     "crash": Scenario(["--round-interval=500ms", "--group-size=6"], [], run_crash_schedule),
+    "pauses": Scenario(["--round-interval=500ms", "--group-size=6"], [], run_pause_schedule),
     # Three faulty nodes can neither reach nor deny the threshold of a group of 7.
     "byzantine": Scenario(
         ["--round-interval=750ms", "--group-size=7", "--regions=0,1"],

@@ -2,6 +2,11 @@
 
 import unittest
 
+from nacl.signing import SigningKey
+
+from audit.attestations import SIGNATURE_NAMESPACE, Attestations
+from audit.chain_time import BlockTime
+from audit.crypto import hash_parts
 from audit.grants import create_grant
 from audit.ledger import count_rewarded_units
 from audit.prize_tables import sum_stock
@@ -15,6 +20,43 @@ def create_state(version: int) -> State:
     state = State(parameters, [], [])
     state.version, state.timestamp_ms, state.confirmed_time_ms = version, 20, 10
     return state
+
+
+CHAIN_ID = bytes(32)
+KEYS = [SigningKey(bytes([index]) * 32) for index in range(7)]
+HELD_TIME = BlockTime(1000, 0, 5, held_jumps=((1, 900),))
+
+
+def encode_attestation(sender: int, signed_height: int, time_ms: int, signer: int | None) -> bytes:
+    body = bytes([sender, signed_height, 0]) + b"min-time" + time_ms.to_bytes(8)
+    message = SIGNATURE_NAMESPACE + hash_parts("dervanta/validator-transaction-id", CHAIN_ID, body)
+    return b"\1" + body + KEYS[sender if signer is None else signer].sign(message).signature
+
+
+class AttestationTest(unittest.TestCase):
+    def test_needs_valid_attestations_of_over_a_third_of_the_set(self) -> None:
+        # Validator 6 leaves at height 71, where two of the remaining six suffice.
+        validators = [
+            {"validator": index, "join_height": 0, "exit_height": 71 if index == 6 else None}
+            | {"identity_key": bytes(key.verify_key).hex()}
+            for index, key in enumerate(KEYS)
+        ]
+        for name, height, time, third, expected_ms in [
+            ("three senders", 70, HELD_TIME, (2, 70, 500, None), 500),
+            ("two senders", 70, HELD_TIME, (1, 70, 500, None), 0),
+            ("false signature", 70, HELD_TIME, (2, 70, 500, 3), 0),
+            ("expired", 70, HELD_TIME, (2, 9, 500, None), 0),
+            ("already confirmed", 70, HELD_TIME, (2, 70, 100, None), 0),
+            ("no held jump", 70, BlockTime(100, 0, 5), (2, 70, 500, None), 0),
+            ("former validator", 71, HELD_TIME, (6, 70, 900, None), 600),
+            ("lower signed height", 71, HELD_TIME, (1, 68, 900, None), 600),
+        ]:
+            with self.subTest(name):
+                attestations = Attestations(CHAIN_ID, validators)
+                fields = [(0, 69, 700, None), (1, 69, 600, None), third]
+                entries = b"".join(encode_attestation(*each) for each in fields)
+                attestations.record_block(height, time, [entries])
+                self.assertEqual(attestations.attested_time_ms, expected_ms)
 
 
 class LedgerTest(unittest.TestCase):
