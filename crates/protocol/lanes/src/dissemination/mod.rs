@@ -5,6 +5,7 @@ mod deferred_responses;
 mod probe;
 mod pull;
 mod regions;
+mod status_schedule;
 mod stripes;
 mod subscribers;
 mod term_log;
@@ -26,6 +27,7 @@ use self::probe::Probe;
 use self::pull::{Position, Puller};
 
 pub(crate) use self::regions::count_produced_copies;
+use self::status_schedule::StatusSchedule;
 use self::stripes::StripeCollector;
 use self::subscribers::Subscribers;
 use self::term_log::TermLog;
@@ -33,15 +35,10 @@ use self::tree::Trees;
 use self::upload_budget::UploadBudget;
 use self::verifier::Verifier;
 use crate::environment::{Environment, UploadClass};
-use crate::limits::INCLUSION_DELAY_COUNT;
 use crate::{Content, Message, TermTip};
 
 /// A node requests or decodes at most this many batches beyond those that it has announced.
 const MAX_LOOKAHEAD_COUNT: u32 = 16;
-/// Time between statuses, each to one neighbour.
-const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-/// A due status waits this long for a poll with another cause, which saves a wakeup.
-const STATUS_TIMER_SLACK: Duration = Duration::from_millis(40);
 /// Number of neighbours that learn at once of a pulled batch, which their push has missed too.
 const PULL_STATUS_COUNT: usize = 4;
 /// The same for a push from outside the tree, which a faulty producer may give to few nodes.
@@ -82,10 +79,7 @@ pub(crate) struct Dissemination {
     budget: UploadBudget,
     deferred_responses: DeferredResponses,
     pub verifier: Verifier,
-    /// When the next periodic status is due.
-    status_time: Duration,
-    /// Number of neighbours that get a status at the next poll.
-    due_status_count: usize,
+    statuses: StatusSchedule,
     reports: Vec<Report>,
 }
 
@@ -104,8 +98,7 @@ impl Dissemination {
             budget: UploadBudget::new(env),
             deferred_responses: DeferredResponses::default(),
             verifier: Verifier::default(),
-            status_time: Duration::ZERO,
-            due_status_count: 0,
+            statuses: StatusSchedule::default(),
             reports: Vec::new(),
         }
     }
@@ -210,7 +203,7 @@ impl Dissemination {
             self.serve_batches(env, peer, vec![batch]);
         }
         self.poll_fetches(env);
-        for (peer, (term, sequence)) in self.puller.poll_requests(env) {
+        for (peer, (term, sequence)) in self.puller.poll_requests(env, &self.trees) {
             self.send_message(env, &[peer], Content::BatchRequest(term, sequence));
         }
         self.send_statuses(env);
@@ -271,8 +264,11 @@ impl Dissemination {
         let (term, sequence) = (batch.header.term, batch.header.sequence);
         let Some(producer) = self.logs.get(&term).map(|log| log.term.producer) else { return };
         let is_first = self.accept_batch(env, peer, batch);
-        if !is_first {
-            self.puller.record_duplicate(env, (term, sequence), peer, delivery);
+        if !is_first
+            && self.puller.record_duplicate(env, (term, sequence), peer, delivery)
+            && delivery == Delivery::Push
+        {
+            self.trees.record_late_push(env, term.get_tree_index(), peer);
         }
         let gateways =
             env.tip.topology.get_regional_gateways(term.get_tree_index(), env.tip.local_id);
@@ -280,9 +276,9 @@ impl Dissemination {
             || (peer == producer && gateways.contains(&env.tip.local_id));
         match delivery {
             Delivery::Push if is_first && !is_from_tree => {
-                self.request_statuses(UNEXPECTED_PUSH_STATUS_COUNT)
+                self.statuses.request_statuses(UNEXPECTED_PUSH_STATUS_COUNT)
             }
-            Delivery::Response if is_first => self.request_statuses(PULL_STATUS_COUNT),
+            Delivery::Response if is_first => self.statuses.request_statuses(PULL_STATUS_COUNT),
             _ => {}
         }
         match delivery {
@@ -379,7 +375,7 @@ impl Dissemination {
             }
             if sender.is_none() {
                 // The rate limit has delayed it, so the statuses at its arrival did not name it.
-                self.request_statuses(PULL_STATUS_COUNT);
+                self.statuses.request_statuses(PULL_STATUS_COUNT);
             }
             subscribers.retain(|&peer| peer != producer && Some(peer) != sender);
             self.send_message(env, &subscribers, Content::Push(batch));
@@ -411,20 +407,8 @@ impl Dissemination {
         }
     }
 
-    fn request_statuses(&mut self, status_count: usize) {
-        self.due_status_count = self.due_status_count.max(status_count);
-    }
-
     fn send_statuses(&mut self, env: &mut Environment) {
-        // Early in a long round, a slower repair delays no block.
-        let is_early = env.get_time_to_round_end() > (INCLUSION_DELAY_COUNT + 1) * env.limits.delay;
-        let interval = if is_early { env.limits.delay } else { STATUS_INTERVAL };
-        let is_due = self.status_time <= env.get_time();
-        if is_due {
-            self.status_time = (self.status_time + interval).max(env.get_time() + interval / 2);
-        }
-        env.clock.has_reached(self.status_time + STATUS_TIMER_SLACK);
-        let count = std::mem::take(&mut self.due_status_count).max(usize::from(is_due));
+        let count = self.statuses.poll_status_count(env, self.trees.is_congested(env));
         if count > 0 {
             let recipients = env.sample_peers(&env.list_neighbours(), count);
             // Only a peer's tip leads from a branch that has ended to the proof.

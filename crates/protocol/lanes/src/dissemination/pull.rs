@@ -10,9 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
 
-use dervanta_types::{LaneSegment, TermId, ValidatorId};
+use dervanta_types::{LANE_COUNT, LaneSegment, TermId, ValidatorId};
 
 use super::Delivery;
+use super::tree::Trees;
 use crate::environment::Environment;
 
 /// A term and a sequence number.
@@ -31,6 +32,11 @@ const LOAD_STEP_COUNT: usize = 8;
 const MAX_LOAD: usize = 3;
 /// A late push counts for this many network delays.
 const LATE_PUSH_DELAY_COUNT: u32 = 60;
+/// The least pull delay in a congested lane is one network delay, and up to this many in a pause.
+const MAX_CONGESTED_DELAY_COUNT: u32 = 4;
+/// After this many network delays without a request in a congested lane, one has the usual delay. It
+/// shows whether the pushes are still late, and finds a faster parent.
+const TRIAL_DELAY_COUNT: u32 = 8;
 
 #[derive(Default)]
 struct MissingBatch {
@@ -61,6 +67,8 @@ pub(super) struct Puller {
     response_times: BTreeMap<ValidatorId, Duration>,
     /// When each neighbour last pushed a batch that the node had already pulled.
     late_push_times: BTreeMap<ValidatorId, Duration>,
+    /// For each tree, the time of the last request.
+    request_times: [Duration; LANE_COUNT],
     /// Zero stands for the minimum.
     delay: Duration,
 }
@@ -110,22 +118,23 @@ impl Puller {
         }
     }
 
-    /// Records a further copy from `peer`. At most one counts for each requested batch.
+    /// Records a further copy from `peer`, and returns whether it counts. At most one does for each
+    /// requested batch.
     pub fn record_duplicate(
         &mut self,
         env: &Environment,
         position: Position,
         peer: ValidatorId,
         delivery: Delivery,
-    ) {
-        if let Some(request) = self.last_requests.remove(&position) {
-            self.delay = self.get_delay(env).mul_f64(DELAY_GROWTH);
-            if delivery == Delivery::Response {
-                self.measure_response(env, request, peer);
-            } else if env.is_neighbour(peer) {
-                self.late_push_times.insert(peer, env.get_time());
-            }
+    ) -> bool {
+        let Some(request) = self.last_requests.remove(&position) else { return false };
+        self.delay = self.get_delay(env).mul_f64(DELAY_GROWTH);
+        if delivery == Delivery::Response {
+            self.measure_response(env, request, peer);
+        } else if env.is_neighbour(peer) {
+            self.late_push_times.insert(peer, env.get_time());
         }
+        true
     }
 
     /// Rises geometrically from the least delay, while at most a quarter of the neighbours have
@@ -137,6 +146,17 @@ impl Puller {
         let max_factor = f64::from(MIN_DELAY_DIVISOR * MAX_DELAY_COUNT);
         let factor = if exponent > 0.0 { max_factor.powf(exponent) } else { 1.0 };
         (env.limits.delay / MIN_DELAY_DIVISOR).mul_f64(factor)
+    }
+
+    /// Returns the least pull delay that congestion causes in the tree `lane`.
+    fn compute_min_delay(&self, env: &Environment, trees: &Trees, lane: u8) -> Duration {
+        let trial_time =
+            self.request_times[usize::from(lane)] + TRIAL_DELAY_COUNT * env.limits.delay;
+        if env.get_time() >= trial_time || !trees.is_lane_congested(env, lane) {
+            return Duration::ZERO;
+        }
+        (env.limits.delay + env.get_pause_duration())
+            .min(MAX_CONGESTED_DELAY_COUNT * env.limits.delay)
     }
 
     fn measure_response(
@@ -152,12 +172,16 @@ impl Puller {
     }
 
     /// Returns the requests that are due.
-    pub fn poll_requests(&mut self, env: &mut Environment) -> Vec<(ValidatorId, Position)> {
+    pub fn poll_requests(
+        &mut self,
+        env: &mut Environment,
+        trees: &Trees,
+    ) -> Vec<(ValidatorId, Position)> {
         let due_timers = self.timers.iter().take_while(|&&(time, _)| time <= env.get_time());
         let mut due_positions = BTreeSet::from_iter(due_timers.map(|&(_, position)| position));
         let mut requests = Vec::new();
         while let Some(position) = self.pop_position(&mut due_positions) {
-            requests.extend(self.poll_batch(env, position).map(|peer| (peer, position)));
+            requests.extend(self.poll_batch(env, trees, position).map(|peer| (peer, position)));
         }
         if let Some(&(time, _)) = self.timers.first() {
             env.clock.has_reached(time);
@@ -187,12 +211,19 @@ impl Puller {
     }
 
     /// Returns the peer to ask for the batch at `position` now, and sets the batch's timer.
-    fn poll_batch(&mut self, env: &Environment, position: Position) -> Option<ValidatorId> {
+    fn poll_batch(
+        &mut self,
+        env: &Environment,
+        trees: &Trees,
+        position: Position,
+    ) -> Option<ValidatorId> {
         let (delay, now) = (self.get_delay(env), env.get_time());
         // Faulty peers can cause duplicates at will, so the delay applies only as far as many
         // neighbours or the holder's own response time confirm it.
         let confirmed_delay = self.compute_confirmed_delay(env);
         let limit_delay = |response_time: Duration| delay.min(confirmed_delay.max(response_time));
+        let lane = position.0.get_tree_index();
+        let min_delay = self.compute_min_delay(env, trees, lane);
         // The estimates behind a deadline can fall, so no timer exceeds the least pull delay.
         let (max_poll_time, mut poll_time) = (now + env.limits.delay / MIN_DELAY_DIVISOR, None);
         let mut has_reached = |deadline: Duration| {
@@ -206,7 +237,7 @@ impl Puller {
         let mut due_holders = Vec::new();
         for (&peer, &start_time) in &missing.holders {
             let estimate = estimate_response_time(&self.response_times, env, peer);
-            if has_reached(start_time + limit_delay(estimate)) {
+            if has_reached(start_time + limit_delay(estimate).max(min_delay)) {
                 let load = compute_load(&self.outstanding_counts, peer);
                 due_holders.push((
                     missing.request_counts.get(&peer).copied(),
@@ -240,6 +271,7 @@ impl Puller {
             *missing.request_counts.entry(peer).or_default() += 1;
             missing.holders.remove(&peer);
             self.last_requests.insert(position, (peer, now));
+            self.request_times[usize::from(lane)] = now;
             poll_time = Some(max_poll_time);
         } else {
             for (.., peer) in due_holders {

@@ -31,6 +31,11 @@ pub fn get_epoch_randomness(epoch: u64) -> Option<Hash> {
     (epoch >= 2).then_some(Hash([epoch as u8; 32]))
 }
 
+/// Returns the seed of all networks, which `DERVANTA_LANES_SEED` replaces for a sweep.
+fn get_seed() -> u8 {
+    std::env::var("DERVANTA_LANES_SEED").map_or(3, |seed| seed.parse().expect("a seed below 256"))
+}
+
 enum Event {
     Input(ValidatorId, Input),
     Timer(ValidatorId),
@@ -91,6 +96,9 @@ pub struct Network {
     pub push_delay: Duration,
     /// Added to the delay of every message but those that forward entries.
     pub batch_delay: Duration,
+    /// One message in four is delayed by up to this, and delays the later ones of its link.
+    pub link_jitter: Duration,
+    link_arrival_times: HashMap<(ValidatorId, ValidatorId), Duration>,
     /// Number of bytes and of entries in final blocks, duplicates included.
     pub final_bytes: usize,
     pub final_entry_count: usize,
@@ -125,6 +133,8 @@ impl Network {
             uplink_mbit_per_second: 100,
             forwarded_bytes: 0,
             control_message_count: 0,
+            link_jitter: Duration::ZERO,
+            link_arrival_times: HashMap::new(),
             hedge_count: 0,
             has_admission_control: false,
             has_replay_check: false,
@@ -155,7 +165,7 @@ impl Network {
             submit_times: HashMap::new(),
             final_heights: HashMap::new(),
             parameters: Parameters { max_block_bytes: BLOCK_BYTES as u32, ..Parameters::default() },
-            sampler: Sampler::new(Hash([3; 32])),
+            sampler: Sampler::new(Hash([get_seed(); 32])),
             events: BTreeMap::new(),
             event_count: 0,
         };
@@ -658,6 +668,14 @@ impl Network {
         } else {
             self.nodes.get_mut(&recipient).unwrap().received_bytes += size_bytes;
             arrival_time += self.batch_delay;
+        }
+        if !self.link_jitter.is_zero() {
+            if self.sampler.sample_below(4) == 0 {
+                arrival_time += self.link_jitter * self.sampler.sample_below(1000) as u32 / 1000;
+            }
+            let link_time = self.link_arrival_times.entry((sender, recipient)).or_default();
+            arrival_time = arrival_time.max(*link_time);
+            *link_time = arrival_time;
         }
         let node = self.nodes.get_mut(&recipient).unwrap();
         if let Some(Starvation::Downlink(kbit_per_second)) = node.starvation {

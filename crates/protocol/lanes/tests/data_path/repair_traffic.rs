@@ -15,14 +15,32 @@ fn count_control_messages(push_delay: Duration) -> usize {
     network.control_message_count
 }
 
-/// Each pulled batch causes four statuses, which overtake further pushes and cause further pulls.
 #[test]
-#[should_panic(expected = "known issue: late pushes multiply the control messages")]
-fn known_issue_late_pushes_multiply_the_control_messages() {
+fn late_pushes_do_not_multiply_the_control_messages() {
     let [usual_count, late_count] = [Duration::ZERO, SECOND * 3 / 10].map(count_control_messages);
+    println!("late_count {late_count}, usual_count {usual_count}");
     assert!(
         late_count <= 2 * usual_count,
-        "known issue: late pushes multiply the control messages: {late_count}, expected at most \
-         twice the usual {usual_count}"
+        "late_count is {late_count}, expected at most twice the usual {usual_count}"
+    );
+}
+
+/// Links deliver in order and stall for up to 2 s, as TCP does under loss. No block becomes final.
+#[test]
+fn control_messages_back_off_in_a_pause_on_congested_links() {
+    let mut network = Network::start(128);
+    network.offer_load(40, 80, 3 * SECOND);
+    network.control_message_count = 0;
+    network.offer_load(40, 80, 5 * SECOND);
+    let usual_count = network.control_message_count;
+    (network.link_jitter, network.is_paused) = (2 * SECOND, true);
+    network.offer_load(40, 80, 15 * SECOND);
+    network.control_message_count = 0;
+    network.offer_load(40, 80, 5 * SECOND);
+    let paused_count = network.control_message_count;
+    println!("paused_count {paused_count}, usual_count {usual_count}");
+    assert!(
+        paused_count <= 2 * usual_count,
+        "paused_count is {paused_count}, expected at most twice the usual {usual_count}"
     );
 }

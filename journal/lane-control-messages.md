@@ -1,0 +1,36 @@
+# Late pushes multiplied the lanes' control messages
+
+## Problem
+
+A model that analysed [a stall at 10,000 validators](stall-under-chosen-victims-at-10000.md) found it. On hosts that were limited in packets, a node's statuses, requests and subscriptions rose from 14 to 89 a second, and kept the congestion up.
+
+A status overtakes a late push, so its recipient pulls. Each pull caused four statuses, two pulls replaced the parent, and each push that was still on its way from the old parent caused a further subscription. Every step made the next more likely.
+
+## Fix
+
+The [specification](../docs/spec/lanes.md#trees) has the rules.
+
+- Token buckets limit the statuses after pulls and the replacements of parents, more strictly in a pause.
+- If the parents of most lanes push batches that the node has already pulled, it sends no status after a pull, delays its pulls and keeps its parents. One trial pull for each lane and `8 D` detects the end of that state, and replaces faulty parents.
+- A push that a recent subscription excludes causes no further one.
+
+## Results
+
+These are simulated with 128 nodes and one seed. The tests are in `tests/data_path/repair_traffic.rs` of the lanes.
+
+| Control messages of all nodes | Usual | Before | After |
+| --- | --- | --- | --- |
+| In the first 10 s with pushes 300 ms late | 9,124 | 48,641 | 15,891 |
+| In 5 s of a pause, on links that stall for up to 2 s | 4,422 | 44,754 | 7,597 |
+
+With those links and 500 ms rounds, the old code sent 97 statuses, 24 requests and 11 subscriptions for each node and second, which resembles the real run.
+
+## What failed
+
+- **Small buckets alone** (2 statuses and 1 replacement a second). The late case still had 26,070 messages, and a faulty producer's burst spread in 2.4 s instead of 1.4 s. The pull delay also adapted more slowly, because it counts distinct late neighbours, which only replacements supplied.
+- **Fewer periodic statuses in every pause.** A batch then spread in 1.9 s among 30% silent nodes. They now back off only under congestion.
+- **A pull delay of `2 D` under congestion.** With pushes 500 ms late, 9% of the nodes lacked a batch when it became final.
+
+## Cost
+
+While the trees are congested, a batch whose push is lost arrives up to `D` later, and up to `4 D` later in a pause. Faulty parents of five lanes can cause that at one node until its trial pulls have replaced them. The slowest repair in the tests takes 1.49 s instead of 1.44 s, against a bound of 1.5 s. A batch that no push delivers still costs one request, so requests are bounded only by the number of batches and by their timeouts.
