@@ -190,7 +190,7 @@ impl Simulation {
     }
 
     /// Only a node with real keys applies its admission rules.
-    fn submit_with(
+    pub(crate) fn submit_with(
         &mut self,
         index: NodeIndex,
         create_transaction: impl FnOnce(&mut Workload, &State, Height, &mut Random) -> Transaction,

@@ -67,7 +67,7 @@ pub(super) struct Attacker {
     max_victim_count: usize,
     /// The faulty nodes, which it does not pause.
     allied_nodes: Vec<NodeIndex>,
-    victims: BTreeSet<NodeIndex>,
+    pub victims: BTreeSet<NodeIndex>,
     roles: BTreeMap<Height, PublicRoles>,
     /// When each term's producer became known.
     term_times: BTreeMap<TermId, Duration>,

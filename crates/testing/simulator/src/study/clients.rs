@@ -18,7 +18,7 @@ const REGION_COUNT: usize = 8;
 /// A client uses this many nodes, less one for each refusal.
 const ENTRY_NODE_COUNT: usize = 5;
 /// It adds the others this long after the first, or once to twice as long after refusals.
-const WIDENING_DELAY: Duration = Duration::from_secs(1);
+pub(super) const WIDENING_DELAY: Duration = Duration::from_secs(1);
 /// It gives up if every node has refused its transaction for this long.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The wait for a receipt exceeds a round by this much at first, and then doubles.

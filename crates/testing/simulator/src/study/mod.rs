@@ -9,15 +9,16 @@ mod races;
 mod recorder;
 mod shares;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use dervanta_types::{FinalBlock, Height, MAX_EXPIRY_DISTANCE, TransactionId, View};
+use dervanta_types::{FinalBlock, Height, MAX_EXPIRY_DISTANCE, Transaction, TransactionId, View};
 use rand::seq::IndexedRandom;
 
 use self::attacker::Attacker;
 pub use self::attacker::Target;
 pub use self::backlog::{BacklogCause, BacklogReport, measure_backlog};
+use self::clients::WIDENING_DELAY;
 pub use self::latency::{LatencyReport, LatencyStudy, Minority};
 pub use self::load::{LoadPhase, LoadStudy, PhaseReport};
 pub use self::races::{FinalityReport, Scenario, measure_finality};
@@ -79,6 +80,8 @@ struct Testbed {
     block_megabytes: u8,
     submissions: BTreeMap<TransactionId, Submission>,
     attacker: Option<Attacker>,
+    /// For each node, the transactions that it has accepted under attack, with their times, ascending.
+    accepted_transactions: BTreeMap<NodeIndex, VecDeque<(Duration, Transaction)>>,
 }
 
 impl Testbed {
@@ -103,6 +106,7 @@ impl Testbed {
             block_megabytes: 1,
             submissions: BTreeMap::new(),
             attacker: None,
+            accepted_transactions: BTreeMap::new(),
         }
     }
 
@@ -138,19 +142,61 @@ impl Testbed {
     }
 
     fn run_submission_interval(&mut self) -> Result<(), Violation> {
-        let simulation = &mut self.simulation;
         let mut entry_nodes = self.entry_nodes.clone();
         if let Some(attacker) = &mut self.attacker {
-            attacker.pause_victims(simulation);
+            attacker.pause_victims(&mut self.simulation);
             // A client submits again if its node does not answer.
             entry_nodes.retain(|index| !attacker.chosen_nodes.contains_key(index));
         }
-        if let Some(&entry_node) = entry_nodes.choose(&mut simulation.random)
-            && let Some(id) = simulation.submit_transaction(entry_node)
+        if let Some(&entry_node) = entry_nodes.choose(&mut self.simulation.random)
+            && let Some(id) = self.submit_transaction(entry_node, None)
         {
-            self.submissions.insert(id, Submission { entry_node, time: simulation.get_time() });
+            let time = self.simulation.get_time();
+            self.submissions.insert(id, Submission { entry_node, time });
         }
-        simulation.run_for(SUBMISSION_INTERVAL / self.block_megabytes.into())
+        for transaction in self.take_stranded_transactions() {
+            if let Some(&entry_node) = entry_nodes.choose(&mut self.simulation.random) {
+                self.submit_transaction(entry_node, Some(transaction));
+            }
+        }
+        self.simulation.run_for(SUBMISSION_INTERVAL / self.block_megabytes.into())
+    }
+
+    /// Submits `transaction`, or else a new one, to the node `index`.
+    fn submit_transaction(
+        &mut self,
+        index: NodeIndex,
+        mut transaction: Option<Transaction>,
+    ) -> Option<TransactionId> {
+        let id = self.simulation.submit_with(index, |workload, state, expiry, random| {
+            transaction
+                .get_or_insert_with(|| workload.create_transaction(state, expiry, random))
+                .clone()
+        })?;
+        if self.attacker.is_some() {
+            let transactions = self.accepted_transactions.entry(index).or_default();
+            transactions.push_back((self.simulation.get_time(), transaction?));
+        }
+        Some(id)
+    }
+
+    /// Returns the transactions without a receipt whose only node is paused, once an SDK would have
+    /// submitted them to further nodes. No rule of the protocol can recover that copy.
+    fn take_stranded_transactions(&mut self) -> Vec<Transaction> {
+        let (now, chain_id) = (self.simulation.get_time(), self.simulation.get_state().chain_id);
+        let mut stranded_transactions = Vec::new();
+        for index in self.attacker.iter().flat_map(|attacker| &attacker.victims) {
+            let transactions = self.accepted_transactions.entry(*index).or_default();
+            while let Some((_, transaction)) =
+                transactions.pop_front_if(|(time, _)| *time + WIDENING_DELAY <= now)
+            {
+                let id = transaction.body.compute_id(&chain_id);
+                if self.simulation.get_receipt_height(&id).is_none() {
+                    stranded_transactions.push(transaction);
+                }
+            }
+        }
+        stranded_transactions
     }
 
     /// Runs until every running node has executed `height`.

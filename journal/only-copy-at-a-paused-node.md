@@ -1,0 +1,11 @@
+# A latency test with paused producers passed only at its seed
+
+`receipts_arrive_within_12_s_on_long_rounds_with_paused_producers_and_censors` failed after [unrelated changes](cost-of-a-height.md), with a p99 of 12.3 to 16.4 s.
+
+## Cause
+
+The test was wrong. Its testbed gave each transaction to one node. In a trace of four seeds, the 32 transactions that took over 20 s were all accepted by a node that the attacker paused later, for 20 s, as a scheduled producer. Thirty were accepted at most 1.2 s before the pause. Such a node holds the only copy, so no protocol could deliver it. They were up to 0.7% of a run, which left little room below the p99. An SDK submits to four further nodes after a second.
+
+## Fix
+
+If a transaction's node is paused, and it has no receipt a second after its submission, the testbed submits it to one other node. Every other transaction still has one entry node, so the lanes' own retries must defeat the censors. The bounds and the seed are unchanged.
