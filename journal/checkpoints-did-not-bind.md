@@ -14,9 +14,24 @@ Each source of checkpoints had its own path. Only a URL's height reached the res
 | --- | --- |
 | Report the highest checkpoint to the fence as a proven height | The fence allows votes at the proven height itself, and does nothing once it is final. The height would also be durable. |
 | One rule for every pending checkpoint | Chosen. Above the tip, the node is certainly behind. At or below it, the chain is unverified. |
-| Also accept only blocks that the checkpoint's history proves, as a suspended node does | Not built. A false checkpoint would then stall a node silently instead of stopping it with the cause, and a pin has no history. |
+| Also accept only blocks that the checkpoint's history proves, as a suspended node does | Left out at first, because a false checkpoint would then stall a node instead of stopping it, and a pin has no history. See below. |
 
-A node can therefore still store the certified blocks of a fork below its checkpoint, and serve them as history until it reaches that height and exits. That takes a quorum of faulty validators. `known_issue_node_stores_a_fork_below_its_checkpoint` shows it.
+## A fork below the checkpoint
+
+A node could therefore still store the certified blocks of a fork below its checkpoint, and serve them as history until it reached that height and exited. It also installed a fork's snapshot. With a pin that a correct peer had proven, it then never noticed.
+
+`ChainWriter::check_checkpoints` now refuses a block below a pending checkpoint until its ID is proven, whatever its source. The executor keeps that block and repeats it. The sync service gets the IDs from history proofs, or for a pin from the headers above, and holds a verified snapshot until its anchor or its history is linked. All of that uses existing messages.
+
+| Option | Assessment |
+| --- | --- |
+| Suspend the node, and fetch its blocks as for an expired tip | It replaces the ordinary catch-up, and does nothing for a pin. |
+| Store the blocks, and hide them from readers | Every route, the index, the publisher and the peers' server would need the rule. |
+| Admit only the offers whose anchor is already linked | Peers can replace their snapshots faster than a link and a survey take. |
+| Fetch only IDs, and check them in the writer | Chosen. |
+
+`node_stores_no_fork_below_its_checkpoint`, the three tests after it and `unexpired_tip_takes_no_certified_fork_below_its_checkpoint_from_a_store` show it.
+
+A false root of trust above the tip now stalls the node, which logs `checkpoint_uncompared` each minute. So does a pin above the chain's tip. A pin costs a second download of each header below it, and about 120 bytes of memory for each. A node that has only a history store waits until that has published its checkpoint's height. Blocks that the node had stored before it got the checkpoint stay until it compares them, and the history names no block of protocol version 1.
 
 ## Tests and cost
 

@@ -10,6 +10,7 @@ use dervanta_overlay::{BAN_DURATION, BanCause, UNREGISTERED_ID};
 use dervanta_transfer::BlockRequest;
 use dervanta_types::{FinalBlock, Height, ValidatorId};
 
+use crate::PinnedBlock;
 use crate::message::{SnapshotOffer, SyncRequest};
 
 /// A failure that proves no fault excludes the peer only briefly and only from synchronization.
@@ -40,6 +41,8 @@ pub enum Effect {
         /// The peers that made it.
         supporters: Vec<ValidatorId>,
     },
+    /// Records the ID that the pending checkpoints require at a height above the tip.
+    RecordProvenBlock(PinnedBlock),
     /// Executes the block after the tip, which a checkpoint has proven.
     ExecuteBlock(FinalBlock),
     /// Stores a verified block in place of a damaged one.

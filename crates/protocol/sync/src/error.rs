@@ -37,6 +37,11 @@ pub enum CheckpointError {
     #[error("final block {height} has ID {actual}, but --checkpoint requires {expected}")]
     Contradicted { height: Height, actual: BlockId, expected: BlockId },
     #[error(
+        "a quorum has committed block {height} with ID {actual}, but the trusted checkpoint requires \
+         {expected}, so the node has not stored it; either the checkpoint or the peers are on a fork"
+    )]
+    Forked { height: Height, actual: BlockId, expected: BlockId },
+    #[error(
         "the final chain up to height {height} differs from the history of the trusted checkpoint \
          from {origin}. If that checkpoint is false or belongs to another chain, replace or remove \
          it; otherwise delete the data directory"

@@ -12,22 +12,25 @@ use std::time::Duration;
 
 use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_overlay::BanCause;
+use dervanta_state::State;
 use dervanta_transfer::BlockPiece;
 use dervanta_types::{BlockId, Header, Height, ValidatorId};
 
 use crate::ancestor_search::AncestorSearch;
 use crate::block_progress::BlockProgress;
 use crate::block_repair::BlockRepair;
+use crate::checkpoint_links::CheckpointLinks;
 use crate::download::Download;
 use crate::environment::{Effect, Environment};
 use crate::history_requests::HistoryRequests;
-use crate::message::{SyncMessage, SyncRequest};
+use crate::message::{SnapshotOffer, SyncMessage, SyncRequest};
 use crate::proven_blocks::ProvenBlocks;
 use crate::results_repair::{ResultsDigest, ResultsRepair};
+use crate::snapshot_link::SnapshotLink;
 use crate::survey::{Candidate, Survey};
 use crate::survey_schedule::SurveySchedule;
 use crate::trust::FinalityVerifier;
-use crate::{CheckpointError, PinnedBlock};
+use crate::{CheckpointError, PendingCheckpoints, PinnedBlock};
 
 /// Without a block for this long, the node assumes that no peer will deliver the next one.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -90,7 +93,12 @@ pub struct Fetcher {
     /// The pinned block, while no snapshot may jump over it.
     unconfirmed_block: Option<PinnedBlock>,
     has_proven_pinned_block: bool,
+    /// The hash of the pinned block's history entry, once a peer has proven that.
+    pinned_leaf_hash: Option<Hash>,
     ancestor_search: Option<AncestorSearch>,
+    checkpoint_links: CheckpointLinks,
+    /// It exists while the host holds a verified snapshot. No download starts meanwhile.
+    snapshot_link: Option<SnapshotLink>,
     height: Height,
     progress_time: Duration,
     has_claim: bool,
@@ -133,7 +141,10 @@ impl Fetcher {
             pinned_block: config.pinned_block,
             unconfirmed_block: config.pinned_block.filter(|_| !config.is_pinned_block_confirmed),
             has_proven_pinned_block: false,
+            pinned_leaf_hash: None,
             ancestor_search: None,
+            checkpoint_links: CheckpointLinks::default(),
+            snapshot_link: None,
             height: config.height,
             progress_time: Duration::ZERO,
             has_claim: false,
@@ -188,6 +199,16 @@ impl Fetcher {
                 if let Some(blocks) = &mut self.proven_blocks {
                     blocks.handle_proofs(verifier, peer, &proofs);
                 }
+                self.checkpoint_links.handle_proofs(env, peer, &proofs);
+                if let Some(link) = &mut self.snapshot_link {
+                    link.handle_proof(&self.checkpoint_links, proofs.first());
+                }
+            }
+            (SyncMessage::HistoryLeaves(Some(run)), _) => {
+                self.snapshot_link.iter_mut().for_each(|link| link.handle_leaves(now, peer, &run))
+            }
+            (SyncMessage::HistoryRecord(Some(record)), _) => {
+                self.snapshot_link.iter_mut().for_each(|link| link.handle_record(&record))
             }
             _ => {}
         }
@@ -207,7 +228,37 @@ impl Fetcher {
         if let Some(search) = &mut self.ancestor_search {
             search.handle_piece(&mut self.env, peer, response.clone());
         }
+        self.checkpoint_links.handle_piece(&mut self.env, peer, &response);
         self.block_repair.handle_response(&mut self.env, peer, response);
+    }
+
+    /// Keeps the IDs of the blocks between the `tip` state and `checkpoints` requested.
+    pub fn request_links(&mut self, now: Duration, checkpoints: PendingCheckpoints, tip: &State) {
+        self.env.now = now;
+        let (chain_id, tip) = (tip.chain_id, (tip.tip.height, tip.tip.version));
+        self.checkpoint_links.poll_links(&mut self.env, checkpoints, chain_id, tip);
+    }
+
+    /// Starts to compare `state`, the verified snapshot of `offer`, with the pending checkpoints.
+    pub fn link_snapshot(
+        &mut self,
+        offer: &SnapshotOffer,
+        supporters: &[ValidatorId],
+        state: &State,
+    ) {
+        let (now, links) = (self.env.now, &self.checkpoint_links);
+        self.snapshot_link =
+            SnapshotLink::start(now, links, self.height, (offer, supporters), state);
+    }
+
+    /// Returns whether the host may install the snapshot of [`Self::link_snapshot`], or `None` while
+    /// that is unknown. Fails if the snapshot contradicts a checkpoint.
+    pub fn poll_snapshot_link(&mut self) -> Result<Option<bool>, CheckpointError> {
+        let Some(link) = &mut self.snapshot_link else { return Ok(Some(true)) };
+        let verdict =
+            link.poll_verdict(&mut self.env, &self.checkpoint_links, self.pinned_leaf_hash)?;
+        self.snapshot_link.take_if(|_| verdict.is_some());
+        Ok(verdict)
     }
 
     /// Returns whether a peer has proven that the chain contains the pinned block.
@@ -370,6 +421,7 @@ impl Fetcher {
         }
         // Its headers are compared after the jump, and the node signs nothing until then.
         self.unconfirmed_block.take_if(|_| survey.is_pinned_block_ancestor);
+        self.pinned_leaf_hash = survey.pinned_leaf_hash.or(self.pinned_leaf_hash);
         for candidate in &survey.candidates {
             self.check_final_header(&candidate.offer.anchor)?;
         }
@@ -406,7 +458,7 @@ impl Fetcher {
         let is_due = match &self.download {
             // This ends a download that a minority serves just fast enough to avoid timeouts.
             Some(download) => survey.is_corroborated(best) && !download.is_credible(now),
-            None => self.is_download_due(&survey, best),
+            None => self.snapshot_link.is_none() && self.is_download_due(&survey, best),
         };
         if is_due {
             self.has_unfinished_download = true;

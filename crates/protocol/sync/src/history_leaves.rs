@@ -127,6 +127,11 @@ impl LeafRun {
         HistoryLeaf { frontier, hash }
     }
 
+    /// Returns the history root of the height before the first leaf.
+    pub(crate) fn compute_previous_root(&self) -> MerkleRoot {
+        self.frontier.get_root()
+    }
+
     /// Adds the leaves of `other`, and returns `true`, if both form one run of one page.
     pub fn merge_run(&mut self, other: &Self) -> bool {
         let [lower, upper] = match self.get_heights().start() <= other.get_heights().start() {

@@ -9,6 +9,7 @@ mod ancestor_search;
 mod assigned_servers;
 mod block_progress;
 mod block_repair;
+mod checkpoint_links;
 mod download;
 mod environment;
 mod error;
@@ -23,6 +24,7 @@ mod pinned_block;
 mod proven_blocks;
 mod request_queue;
 mod results_repair;
+mod snapshot_link;
 mod survey;
 mod survey_schedule;
 #[cfg(test)]

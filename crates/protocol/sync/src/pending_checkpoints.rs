@@ -27,6 +27,29 @@ impl PendingCheckpoints {
         self.iter_heights().next().is_none()
     }
 
+    /// Returns the lowest root of trust above `height` that commits to a history.
+    pub fn find_root_above(&self, height: Height) -> Option<Checkpoint> {
+        (self.roots.iter().map(|&(checkpoint, _)| checkpoint))
+            .filter(|checkpoint| checkpoint.history_hash.is_some() && checkpoint.height > height)
+            .min_by_key(|checkpoint| checkpoint.height)
+    }
+
+    /// Returns whether a checkpoint above `height` commits to the blocks below it.
+    pub(crate) fn has_descendant(&self, height: Height) -> bool {
+        self.find_root_above(height).is_some() || self.has_pin_above(height)
+    }
+
+    /// Returns whether the pinned block is above `height`.
+    pub fn has_pin_above(&self, height: Height) -> bool {
+        self.pinned_block.is_some_and(|block| block.height > height)
+    }
+
+    /// Returns whether the block of `height` needs a link to a checkpoint above it. A history names
+    /// no block of protocol version 1, which `tip_version` shows.
+    pub fn requires_link(&self, height: Height, tip_version: u32) -> bool {
+        if tip_version > 1 { self.has_descendant(height) } else { self.has_pin_above(height) }
+    }
+
     /// Fails if a root of trust has the height of `state`, and another history.
     pub fn check_state(&self, state: &State) -> Result<(), CheckpointError> {
         let height = state.tip.height;

@@ -16,8 +16,8 @@ use crate::message::{BlockProof, MAX_BLOCK_PROOF_COUNT, SyncRequest};
 use crate::trust::FinalityVerifier;
 
 /// Further peers are asked for proofs at this interval, so that no slow source stays the only one.
-const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
-const SEARCH_SAMPLE_SIZE: usize = 4;
+pub(crate) const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const SEARCH_SAMPLE_SIZE: usize = 4;
 
 struct ProvenVerifier<'a, V> {
     verifier: &'a mut V,

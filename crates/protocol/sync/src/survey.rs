@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use dervanta_crypto::Ed25519PublicKey;
+use dervanta_crypto::{Ed25519PublicKey, Hash};
 use dervanta_overlay::BanCause;
 use dervanta_transfer::FinalityVerdict;
-use dervanta_types::{BlockId, Height, ValidatorId};
+use dervanta_types::{BlockId, Height, ValidatorId, hash_leaf_value};
 
 use crate::PinnedBlock;
 use crate::assigned_servers::select_assigned_servers;
@@ -40,6 +40,8 @@ pub(crate) struct Survey {
     pub has_more_keys: bool,
     /// The proven ID of the final block at the pinned height.
     pub pinned_block_id: Option<BlockId>,
+    /// The hash of the proven history entry of the pinned height.
+    pub pinned_leaf_hash: Option<Hash>,
     /// Whether it is proven that the history has no block ID at the pinned height.
     pub is_pinned_block_ancestor: bool,
     pub pending_peers: BTreeSet<ValidatorId>,
@@ -81,6 +83,7 @@ impl Survey {
             oldest_heights: BTreeMap::new(),
             has_more_keys: false,
             pinned_block_id: None,
+            pinned_leaf_hash: None,
             is_pinned_block_ancestor: false,
             sample_size: peers.len(),
             is_assigned: identity_key.is_some(),
@@ -159,7 +162,11 @@ impl Survey {
             (self.pinned_block, pinned_proof, self.pinned_block_id)
         {
             self.pinned_block_id = verifier.verify_block_proof(block.height, &proof);
-            self.is_pinned_block_ancestor |= verifier.verify_ancestor_proof(block.height, &proof);
+            let is_ancestor = verifier.verify_ancestor_proof(block.height, &proof);
+            self.is_pinned_block_ancestor |= is_ancestor;
+            if is_ancestor || self.pinned_block_id.is_some() {
+                self.pinned_leaf_hash = Some(hash_leaf_value(&proof.entry.leaf));
+            }
         }
         let mut proven_offers = Vec::new();
         for offer in snapshots {

@@ -1,5 +1,5 @@
-//! The errors of the chain. Each one except [`ChainError::InvalidSnapshot`] and
-//! [`ChainError::DamagedDownload`] stops the node.
+//! The errors of the chain. Each one except [`ChainError::InvalidSnapshot`],
+//! [`ChainError::DamagedDownload`] and [`ChainError::UnlinkedBlock`] stops the node.
 
 use std::io;
 use std::path::PathBuf;
@@ -31,6 +31,8 @@ pub enum ChainError {
     WrongChain { directory: PathBuf, actual: ChainId, expected: ChainId },
     #[error(transparent)]
     Checkpoint(#[from] dervanta_sync::CheckpointError),
+    #[error("no hashes link block {height} to the pending checkpoint above it yet")]
+    UnlinkedBlock { height: Height },
     #[error(transparent)]
     Header(#[from] HeaderError),
     #[error(transparent)]

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use dervanta_state::check_field;
-use dervanta_types::{Block, BlockId, FinalBlock};
+use dervanta_sync::CheckpointError;
+use dervanta_types::{Block, BlockId, FinalBlock, Header};
 
 use super::execution_records::{ExecutionRecord, MAX_RECORD_COUNT};
 use super::{AppliedBlock, Chain, ChainError, ChainState, VerifiedSnapshot};
@@ -67,17 +68,43 @@ impl ChainWriter {
         })
     }
 
-    /// Makes the next block durable, executes it and publishes the new state.
-    ///
-    /// The caller has verified the certificate and the body. A block whose header does not extend
-    /// the local state, or that contradicts a pending checkpoint, is an error, and is not stored.
-    pub fn apply_block(&mut self, block: &FinalBlock) -> Result<AppliedBlock, ChainError> {
-        self.write_results()?;
-        let (chain, header) = (&*self.chain, &block.block.header);
-        let checkpoints = chain.head.get_pending_checkpoints();
+    /// Fails if the pending checkpoints do not admit `header` as the next block. After
+    /// [`ChainError::UnlinkedBlock`], the caller repeats the block once its ID is proven.
+    pub fn check_checkpoints(&self, header: &Header) -> Result<(), ChainError> {
+        let (Chain { head, stored, .. }, height) = (&*self.chain, header.height);
+        let checkpoints = head.get_pending_checkpoints();
         if let Some(pinned_block) = checkpoints.pinned_block {
             pinned_block.check_header(header)?;
         }
+        if !checkpoints.requires_link(height, head.read_state().tip.version) {
+            return Ok(());
+        }
+        let actual = header.compute_id();
+        // Recovery executes the stored blocks too, and no peer may hold them.
+        let is_stored = || {
+            stored.has_unexecuted_block()
+                && stored
+                    .load_unexecuted_block()
+                    .is_some_and(|block| *block.block.header == *header)
+        };
+        match head.get_proven_block_id(height) {
+            Some(expected) if expected != actual => {
+                Err(CheckpointError::Forked { height, actual, expected }.into())
+            }
+            None if !is_stored() => Err(ChainError::UnlinkedBlock { height }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes the next block durable, executes it and publishes the new state.
+    ///
+    /// The caller has verified the certificate and the body. A block whose header does not extend
+    /// the local state, or that fails [`Self::check_checkpoints`], is an error, and is not stored.
+    pub fn apply_block(&mut self, block: &FinalBlock) -> Result<AppliedBlock, ChainError> {
+        self.write_results()?;
+        let (chain, header) = (&*self.chain, &block.block.header);
+        self.check_checkpoints(header)?;
+        let checkpoints = chain.head.get_pending_checkpoints();
         let execution = match self.speculation.take() {
             Some(execution) if execution.block_id == header.compute_id() => execution,
             _ => self.start_execution(block.block.clone())?,

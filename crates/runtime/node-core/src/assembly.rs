@@ -109,6 +109,7 @@ impl NodeCore {
             registry,
             duties,
             declarer,
+            unlinked_block: None,
         };
         let executor = Arc::new(Mutex::new(executor));
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Result;
-use dervanta_chain::{Chain, ChainWriter, VerifiedSnapshot};
+use dervanta_chain::{Chain, ChainError, ChainWriter, VerifiedSnapshot};
 use dervanta_consensus::Input;
 use dervanta_lanes::LaneRequest;
 use dervanta_types::{FinalBlock, TransactionId};
@@ -28,6 +28,8 @@ pub struct Executor {
     pub(crate) registry: RegistryFollower,
     pub(crate) duties: ValidatorDuties,
     pub(crate) declarer: Declarer,
+    /// The block after the tip, while it awaits its link to a pending checkpoint.
+    pub(crate) unlinked_block: Option<FinalBlock>,
 }
 
 impl Executor {
@@ -58,14 +60,33 @@ impl Executor {
         self.execute_stored_blocks()
     }
 
-    /// Stores and executes the verified `block`, unless the chain has it.
+    /// Stores and executes the verified `block`, unless the chain has it. A block that awaits its
+    /// link to a pending checkpoint is kept for [`Self::retry_unlinked_block`].
     pub fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {
         // The replica hands over blocks until it learns of an installed snapshot.
         if block.get_height() <= self.chain.head.get_height() {
             return Ok(());
         }
-        self.execute_next_block(block)?;
-        self.execute_stored_blocks()
+        // A source that hands over several blocks at once fetches the later ones again.
+        let unlinked_height = self.unlinked_block.as_ref().map(FinalBlock::get_height);
+        let next_height = self.chain.head.get_height().get_next();
+        if unlinked_height == Some(next_height) && block.get_height() > next_height {
+            return Ok(());
+        }
+        match self.execute_next_block(block) {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(ChainError::UnlinkedBlock { .. })) =>
+            {
+                self.unlinked_block = Some(block.clone());
+                Ok(())
+            }
+            result => result.and_then(|()| self.execute_stored_blocks()),
+        }
+    }
+
+    /// Repeats [`Self::execute_block`] for the block that awaits its link, if there is one.
+    pub(crate) fn retry_unlinked_block(&mut self) -> Result<()> {
+        self.unlinked_block.take().map_or(Ok(()), |block| self.execute_block(&block))
     }
 
     /// Continues with the blocks that recovery kept above a damaged one, which no peer may hold.
@@ -77,6 +98,7 @@ impl Executor {
     }
 
     fn execute_next_block(&mut self, block: &FinalBlock) -> Result<()> {
+        self.writer.check_checkpoints(&block.block.header)?;
         self.post_lane_input(dervanta_lanes::Input::ExecutionStarted(block.get_height()));
         let results = self.writer.apply_block(block)?.results;
         let mut included_ids = self.chain.verifier.list_validator_transaction_ids(&block.block);

@@ -347,6 +347,7 @@ impl Simulation {
             Effect::RepairResults(height, _) => {
                 panic!("the results of height {height} are not damaged")
             }
+            Effect::RecordProvenBlock(_) => panic!("the host reports no pending checkpoint"),
             Effect::ExecuteBlock(_) => panic!("the tip has not expired"),
             Effect::BanPeer(peer, cause) => {
                 assert_ne!(self.get_behavior(peer), Behavior::Correct, "peer {peer}: {cause:?}");

@@ -10,17 +10,18 @@ mod tip_tracker;
 mod versions;
 mod visible_state;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_api::Progress;
 use dervanta_crypto::BlsSignature;
 use dervanta_state::Rules;
 use dervanta_storage::StoragePath;
-use dervanta_sync::PendingCheckpoints;
+use dervanta_sync::{PendingCheckpoints, PinnedBlock};
 use dervanta_types::api::{ApiError, ErrorCode, StatusResponse};
 use dervanta_types::clock::ClockReading;
 use dervanta_types::{
-    Certificate, ChainParticipation, EventId, Height, ValidatorId, ValidatorParticipation,
+    BlockId, Certificate, ChainParticipation, EventId, Height, ValidatorId, ValidatorParticipation,
 };
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use tokio::sync::watch;
@@ -47,6 +48,8 @@ pub struct ChainHead {
     tracker: Mutex<TipTracker>,
     /// It is locked before `tracker`.
     certificate_file: Mutex<CertificateFile>,
+    /// The IDs that the pending checkpoints require above the tip.
+    proven_block_ids: Mutex<BTreeMap<Height, BlockId>>,
     beacon_file: BeaconFile,
     pub(crate) recent_plays: RecentPlays,
     clock: Arc<dyn NodeClock>,
@@ -79,6 +82,7 @@ impl ChainHead {
             state: RwLock::new(state),
             certificate_file: Mutex::new(certificates.restore_head(&mut tracker)),
             tracker: Mutex::new(tracker),
+            proven_block_ids: Mutex::default(),
             beacon_file: BeaconFile::open(directory)?,
             clock,
             deallocation_thread,
@@ -179,6 +183,19 @@ impl ChainHead {
     /// Replaces the checkpoints that the chain is not yet known to contain.
     pub fn set_pending_checkpoints(&self, checkpoints: PendingCheckpoints) {
         self.tracker.lock().pending_checkpoints = checkpoints;
+        let next_height = self.get_height().get_next();
+        let mut block_ids = self.proven_block_ids.lock();
+        *block_ids = block_ids.split_off(&next_height);
+    }
+
+    /// Records that hashes link `block` to a pending checkpoint above it.
+    pub fn record_proven_block(&self, block: PinnedBlock) {
+        self.proven_block_ids.lock().insert(block.height, block.block_id);
+    }
+
+    /// Returns the ID that [`Self::record_proven_block`] has recorded for `height`.
+    pub fn get_proven_block_id(&self, height: Height) -> Option<BlockId> {
+        self.proven_block_ids.lock().get(&height).copied()
     }
 
     /// Returns the last argument of [`Self::set_pending_checkpoints`].

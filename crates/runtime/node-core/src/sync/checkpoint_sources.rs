@@ -252,9 +252,9 @@ impl CheckpointSources {
                     event = "checkpoint_uncompared",
                     height = height.0,
                     tip_height = tip_height.0,
-                    "the node neither votes nor serves current state until a peer supplies the \
-                     history of the checkpoint from {source}; if that checkpoint is mistaken or \
-                     no peer retains its height, replace or remove it"
+                    "the node neither votes, serves current state nor stores a block below the \
+                     checkpoint from {source} until a peer supplies its history; if that \
+                     checkpoint is mistaken or no peer retains its height, replace or remove it"
                 );
             }
         }

@@ -57,6 +57,10 @@ impl SyncDriver {
         let outputs =
             self.service.poll_outputs(now, seeds, |peer| self.host.get_unsent_bulk_bytes(peer))?;
         outputs.into_iter().try_for_each(|output| self.perform_output(output))?;
+        // A busy executor leaves its block to the next poll.
+        if let Some(mut executor) = self.executor.try_lock() {
+            executor.retry_unlinked_block()?;
+        }
         Ok(self.start_time + self.service.get_next_deadline())
     }
 

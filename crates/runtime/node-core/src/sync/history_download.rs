@@ -59,6 +59,8 @@ pub struct HistoryDownloader {
     verifier: TrustRoot<Chain>,
     pinned_block: Option<PinnedBlock>,
     pin_backoff: Backoff,
+    /// The lowest block that the stores' headers have linked to the pinned block.
+    pin_ancestor: Option<PinnedBlock>,
     /// It stays until the tip reaches it, because a store lacks the newest heights.
     checkpoint: Option<Checkpoint>,
     /// The tip's height after the last update, so that another one shows the progress of peers.
@@ -98,6 +100,7 @@ impl HistoryDownloader {
             measurement: None,
             pinned_block,
             pin_backoff: Backoff::default(),
+            pin_ancestor: pinned_block,
             checkpoint: None,
             expected_height: chain.head.get_height(),
             peer_progress_time: Duration::ZERO,
@@ -131,18 +134,21 @@ impl HistoryDownloader {
             self.peer_progress_time = now;
         }
         self.snapshot_attempts.remove_reached(height);
-        self.checkpoint =
-            self.checkpoint.into_iter().chain(checkpoint).find(|value| value.height > height);
+        // An operator's checkpoint replaces one that a peer has proven.
+        let roots = self.chain.head.get_pending_checkpoints().roots;
+        self.checkpoint = (self.checkpoint.into_iter().chain(checkpoint))
+            .filter(|value| value.height > height)
+            .min_by_key(|value| roots.iter().all(|(root, _)| root != value));
         let timeout = self
             .chain
             .diagnosis
             .get_snapshot_progress()
             .map_or(STALL_TIMEOUT, |_| PEER_DOWNLOAD_TIMEOUT);
-        let update = match now >= self.peer_progress_time + timeout {
-            true => self.fetch_update(now, free_bytes)?,
-            false => None,
-        };
-        let delay = if has_backfilled || update.is_some() { Duration::ZERO } else { POLL_INTERVAL };
+        let is_stalled = now >= self.peer_progress_time + timeout;
+        let update = if is_stalled { self.fetch_update(now, free_bytes)? } else { None };
+        let has_progress =
+            has_backfilled || update.is_some() || (is_stalled && self.link_pin_ancestor());
+        let delay = if has_progress { Duration::ZERO } else { POLL_INTERVAL };
         Ok((update, delay))
     }
 
@@ -324,12 +330,56 @@ impl HistoryDownloader {
         Ok(manifest.edit_fields(|manifest| manifest.verified_block = Some(pin))?)
     }
 
+    /// Links one more ancestor to a pinned block above the tip, and returns whether it does.
+    fn link_pin_ancestor(&mut self) -> bool {
+        let (head, next_height) = (&self.chain.head, self.expected_height.get_next());
+        let Some(PinnedBlock { height, block_id }) = self.pin_ancestor.filter(|block| {
+            block.height > next_height && head.get_proven_block_id(next_height).is_none()
+        }) else {
+            return false;
+        };
+        let indices = self.list_available_indices().into_iter();
+        let mut blocks = indices.filter_map(|index| self.sources[index].read_block(height));
+        let Some(child) = blocks.find(|child| child.block.header.compute_id() == block_id) else {
+            return false;
+        };
+        let block =
+            PinnedBlock { height: Height(height.0 - 1), block_id: child.block.header.parent_id };
+        head.record_proven_block(block);
+        self.pin_ancestor = Some(block);
+        true
+    }
+
+    /// Returns the ID that a pending checkpoint at or above `height` requires there.
+    fn link_block(&self, source: &HistorySource, height: Height) -> Option<BlockId> {
+        let head = &self.chain.head;
+        if let Some(block_id) = head.get_proven_block_id(height) {
+            return Some(block_id);
+        }
+        let checkpoint = head.get_pending_checkpoints().find_root_above(height.get_previous()?)?;
+        let HistoryBlock::Recorded(block) =
+            source.prove_block(height, &checkpoint, &head.get_genesis().chain_id)?
+        else {
+            return None;
+        };
+        head.record_proven_block(PinnedBlock { height, block_id: block.block_id });
+        Some(block.block_id)
+    }
+
     fn fetch_block(&mut self, source_index: usize) -> Option<FinalBlock> {
         let (source, height) = (&self.sources[source_index], self.expected_height.get_next());
+        let head = &self.chain.head;
+        let linked_id = match head
+            .get_pending_checkpoints()
+            .requires_link(height, head.read_state().tip.version)
+        {
+            true => Some(self.link_block(source, height)?),
+            false => None,
+        };
         let FinalBlock { block, certificate } = source.read_block(height)?;
         // The tip can expire during that read.
-        let proven_id = match self.chain.head.may_follow_chain() {
-            true => None,
+        let proven_id = match linked_id.is_some() || head.may_follow_chain() {
+            true => linked_id,
             false => Some(self.prove_block_id(source, height)?),
         };
         if proven_id.is_none_or(|block_id| block_id == block.header.compute_id())
@@ -356,6 +406,15 @@ impl HistoryDownloader {
         let Some(anchor_id) = self.prove_block_id(source, height.get_next()) else {
             return Ok(None);
         };
+        // A peer's checkpoint, which may have proven the anchor, rests only on a group's signature.
+        let checkpoints = self.chain.head.get_pending_checkpoints();
+        let is_pending = checkpoints.roots.iter().any(|&(root, _)| Some(root) == self.checkpoint);
+        if !is_pending
+            && checkpoints.has_pin_above(height.get_next())
+            && self.link_block(source, height.get_next()) != Some(anchor_id)
+        {
+            return Ok(None);
+        }
         let skipped_heights = self.expected_height.get_next()..=height;
         if let Some(pin) = self.pinned_block.filter(|pin| skipped_heights.contains(&pin.height)) {
             match self.prove_block(source, pin.height) {

@@ -63,6 +63,8 @@ pub(crate) struct SyncService {
     fetcher: Fetcher,
     checkpoints: CheckpointSources,
     download: Option<SnapshotDownload>,
+    /// The complete download, until it is compared with the pending checkpoints.
+    unlinked_snapshot: Option<Box<VerifiedSnapshot>>,
     requests: RequestQueue<DiskRequest>,
     server: Server,
     outputs: Vec<SyncOutput>,
@@ -98,6 +100,7 @@ impl SyncService {
             fetcher,
             checkpoints,
             download: None,
+            unlinked_snapshot: None,
             requests: RequestQueue::default(),
             outputs: Vec::new(),
             reported_height: state.tip.height,
@@ -133,6 +136,9 @@ impl SyncService {
             self.checkpoints.compare_pinned_block(block_id)?;
         }
         self.checkpoints.poll_checkpoints()?;
+        let head = &self.chain.head;
+        self.fetcher.request_links(now, head.get_pending_checkpoints(), &head.read_state());
+        self.poll_unlinked_snapshot()?;
         let (local_state, trust_root) =
             (self.read_local_state(seeds), &mut self.checkpoints.trust_root);
         if let Some(certificate) = trust_root.take_verified_certificate() {
@@ -240,14 +246,17 @@ impl SyncService {
             PeerMessage::Sync(SyncMessage::Dealing(dealing)) => {
                 self.outputs.push(SyncOutput::DeliverDealing(peer, dealing));
             }
-            PeerMessage::Sync(SyncMessage::HistoryRecord(Some(record))) => {
-                self.checkpoints.handle_history_record(&record)?;
-                self.repair_history(peer, &record)?
-            }
-            PeerMessage::Sync(SyncMessage::HistoryLeaves(Some(run))) => {
-                self.repair_leaves(peer, run)?
-            }
             PeerMessage::Sync(response) => {
+                match &response {
+                    SyncMessage::HistoryRecord(Some(record)) => {
+                        self.checkpoints.handle_history_record(record)?;
+                        self.repair_history(peer, record)?
+                    }
+                    SyncMessage::HistoryLeaves(Some(run)) => {
+                        self.repair_leaves(peer, run.clone())?
+                    }
+                    _ => {}
+                }
                 self.fetcher.handle_response(now, &mut self.checkpoints.trust_root, peer, response)
             }
             // The only other message that the driver passes on is a status that is ahead.
@@ -338,14 +347,42 @@ impl SyncService {
             }
             Effect::InstallSnapshot { offer, supporters } => {
                 self.install_snapshot(&offer, &supporters)?;
-                self.chain.diagnosis.set_snapshot_progress(None);
+                if self.unlinked_snapshot.is_none() {
+                    self.chain.diagnosis.set_snapshot_progress(None);
+                }
             }
+            Effect::RecordProvenBlock(block) => self.chain.head.record_proven_block(block),
             Effect::RepairResults(height, record) => {
                 self.chain.stored.repair_results(height, &record)?
             }
             Effect::RepairBlock(block) => outputs.push(SyncOutput::RepairBlock(block)),
             Effect::ExecuteBlock(block) => outputs.push(SyncOutput::ExecuteBlock(block)),
         }
+        Ok(())
+    }
+
+    /// Installs the verified snapshot once it is known to be on the chain of the pending checkpoints.
+    fn poll_unlinked_snapshot(&mut self) -> Result<()> {
+        let Some(snapshot) = self.unlinked_snapshot.take() else { return Ok(()) };
+        let height = snapshot.get_height();
+        match self.fetcher.poll_snapshot_link()? {
+            None => {
+                self.unlinked_snapshot = Some(snapshot);
+                return Ok(());
+            }
+            Some(true) => {
+                if self.fetcher.has_proven_pinned_block() {
+                    self.checkpoints.record_snapshot(height)?;
+                }
+                self.outputs.push(SyncOutput::InstallSnapshot(snapshot));
+            }
+            Some(false) => {
+                let message = "discarding a snapshot that no peer links to the pending checkpoint";
+                warn!(event = "snapshot_rejected", height = height.0, message);
+                self.fetcher.reject_snapshot(height, &[]);
+            }
+        }
+        self.chain.diagnosis.set_snapshot_progress(None);
         Ok(())
     }
 
@@ -358,11 +395,9 @@ impl SyncService {
         info!(height = offer.height.0, peer_count = supporters.len(), "verifying the snapshot");
         match verify_snapshot(&self.chain, download, &offer.anchor) {
             Ok(snapshot) => {
-                if self.fetcher.has_proven_pinned_block() {
-                    self.checkpoints.record_snapshot(offer.height)?;
-                }
-                self.outputs.push(SyncOutput::InstallSnapshot(Box::new(snapshot)));
-                Ok(())
+                self.fetcher.link_snapshot(offer, supporters, snapshot.get_state());
+                self.unlinked_snapshot = Some(Box::new(snapshot));
+                self.poll_unlinked_snapshot()
             }
             Err(error @ ChainError::InvalidSnapshot { .. }) => {
                 warn!(event = "snapshot_rejected", %error, "rejecting a downloaded snapshot");

@@ -41,8 +41,17 @@ fn run_services(nodes: &mut [Fixture; 3], checkpoints: CheckpointConfig) {
 pub fn run_services_with(
     nodes: &mut [Fixture; 3],
     checkpoints: CheckpointConfig,
-    mut inject_fault: impl FnMut(),
+    inject_fault: impl FnMut(),
 ) {
+    try_run_services(nodes, checkpoints, inject_fault).unwrap();
+}
+
+/// Performs [`run_services_with`] until a poll stops a node.
+pub fn try_run_services(
+    nodes: &mut [Fixture; 3],
+    checkpoints: CheckpointConfig,
+    mut inject_fault: impl FnMut(),
+) -> anyhow::Result<()> {
     let mut configs = [checkpoints].into_iter();
     let mut services = [0, 1, 2].map(|index| {
         let (node, identity) = (&nodes[index], nodes[index].get_identity(index));
@@ -60,7 +69,7 @@ pub fn run_services_with(
         inject_fault();
         services[0].record_claim();
         for (index, node) in nodes.iter_mut().enumerate() {
-            for output in services[index].poll_outputs(now, Vec::new(), |_| 0).unwrap() {
+            for output in services[index].poll_outputs(now, Vec::new(), |_| 0)? {
                 match output {
                     SyncOutput::Send(peer, message) => {
                         let message =
@@ -86,6 +95,7 @@ pub fn run_services_with(
             }
         }
     }
+    Ok(())
 }
 
 fn assert_same_blocks(node: &Fixture, peer: &Fixture) {

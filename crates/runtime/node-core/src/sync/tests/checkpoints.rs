@@ -34,7 +34,7 @@ fn only_a_node_with_blocks_starts_without_a_current_checkpoint() {
     let expired_checkpoint = Checkpoint::from_genesis(&fixture.genesis.header);
     assert!(!can_start(&fixture, None));
     assert!(!can_start(&fixture, Some(expired_checkpoint)));
-    assert!(can_start(&fixture, Some(fixture.create_current_checkpoint())));
+    assert!(can_start(&fixture.create_peer(), Some(fixture.create_current_checkpoint())));
     fixture.apply_block(expired_checkpoint.timestamp_ms + 5000);
     assert!(can_start(&fixture, None));
     assert!(!fixture.chain.head.may_follow_chain());

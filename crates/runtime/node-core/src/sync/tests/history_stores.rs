@@ -12,6 +12,7 @@ use dervanta_sync::PinnedBlock;
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::{Checkpoint, Height};
 
+use super::tip_trust::{configure_checkpoint, configure_pin, start_sources};
 use super::trust::{Fixture, LOG_NAMES, YEAR_MS};
 use crate::sync::GapFiller;
 use crate::sync::history_download::{HistoryDownloader, TipUpdate};
@@ -52,7 +53,8 @@ fn publish_chain(node: &Fixture, offset_ms: u64) -> (Fixture, Checkpoint) {
 
 fn download_history(node: &mut Fixture, sources: &[&Fixture], checkpoint: Option<Checkpoint>) {
     let stores = sources.iter().map(|source| open_store(source)).collect();
-    let mut downloader = HistoryDownloader::new(node.chain.clone(), stores, None);
+    let pinned_block = node.chain.head.get_pending_checkpoints().pinned_block;
+    let mut downloader = HistoryDownloader::new(node.chain.clone(), stores, pinned_block);
     loop {
         match downloader.run_step(Duration::from_secs(60), checkpoint, u64::MAX).unwrap() {
             (Some(TipUpdate::Block(block)), _) => _ = node.writer.apply_block(&block).unwrap(),
@@ -110,6 +112,22 @@ fn unexpired_tip_follows_the_commit_certificates_of_a_store() {
     let (peer, _) = publish_chain(&node, 0);
     download_history(&mut node, &[&peer], None);
     assert_blocks(&node, &peer, 1, 128);
+}
+
+#[test]
+fn unexpired_tip_takes_no_certified_fork_below_its_checkpoint_from_a_store() {
+    for is_pinned in [false, true] {
+        let mut node = Fixture::with_options(3_600_000, true);
+        let ((peer, checkpoint), (forger, _)) = (publish_chain(&node, 0), publish_chain(&node, 1));
+        let block_id = peer.chain.stored.find_block_id(checkpoint.height).unwrap();
+        let pin = PinnedBlock { height: checkpoint.height, block_id };
+        let config = if is_pinned { configure_pin(pin) } else { configure_checkpoint(checkpoint) };
+        start_sources(&node, config).unwrap();
+        download_history(&mut node, &[&forger], None);
+        assert_eq!(node.chain.stored.get_height(), Height(0));
+        download_history(&mut node, &[&peer], None);
+        assert_blocks(&node, &peer, 1, 128);
+    }
 }
 
 #[test]
