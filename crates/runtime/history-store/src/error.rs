@@ -2,6 +2,7 @@
 
 use dervanta_http_client::RequestError;
 use dervanta_storage::StorageError;
+use dervanta_types::Height;
 
 pub(crate) type Result<T> = std::result::Result<T, HistoryStoreError>;
 
@@ -13,6 +14,11 @@ pub enum HistoryStoreError {
     Storage(#[from] StorageError),
     #[error("cannot read the history object {name}: {cause}")]
     Request { name: String, cause: RequestError },
+    #[error(
+        "an object of height {height} seems absent, but a cache keeps the server's errors and ignores \
+         revalidation; use the origin's URL, or repeat this once the cache has expired"
+    )]
+    CachedAbsence { height: Height },
     #[error("the history object {name} is invalid: {cause}")]
     InvalidObject { name: String, cause: String },
     #[error("the node's genesis is not published, because its files do not verify: {cause}")]
@@ -24,7 +30,7 @@ pub enum HistoryStoreError {
 impl HistoryStoreError {
     /// Returns whether a read failed, which shows nothing about the object.
     pub fn is_unavailable(&self) -> bool {
-        matches!(self, Self::Storage(_) | Self::Request { .. })
+        matches!(self, Self::Storage(_) | Self::Request { .. } | Self::CachedAbsence { .. })
     }
 
     pub(crate) fn reject_object(name: &str, cause: impl ToString) -> Self {

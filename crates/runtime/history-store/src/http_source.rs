@@ -1,10 +1,11 @@
 //! Reads objects from a web server, with range requests.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use dervanta_http_client::{RequestError, create_http_client_builder, read_body_within};
 use dervanta_types::clock::get_unix_time_ms;
-use reqwest::header::{CACHE_CONTROL, HeaderMap, HeaderValue, RANGE};
+use reqwest::header::{AGE, CACHE_CONTROL, HeaderMap, HeaderValue, RANGE};
 use reqwest::{Client, Response, StatusCode, Url};
 use tokio::runtime::Handle;
 
@@ -24,6 +25,7 @@ pub struct HttpSource {
     runtime: Handle,
     /// The query that repeats a request for an absent object. No cache has seen it before.
     revalidation_token: Option<String>,
+    has_cached_absences: AtomicBool,
 }
 
 impl HttpSource {
@@ -34,7 +36,13 @@ impl HttpSource {
         }
         let builder = create_http_client_builder().no_gzip();
         let client = builder.build().expect("the settings are valid");
-        Ok(Self { base_url, client, runtime, revalidation_token: None })
+        Ok(Self {
+            base_url,
+            client,
+            runtime,
+            revalidation_token: None,
+            has_cached_absences: false.into(),
+        })
     }
 
     /// Makes it request each absent object again from the origin, since a cache can keep an absence.
@@ -54,7 +62,16 @@ impl HttpSource {
             (StatusCode::NOT_FOUND | StatusCode::FORBIDDEN, token @ Some(_)) => {
                 let repeated = self.send_request(name, (offset, size_bytes), token).await?;
                 // A server can refuse every query.
-                Ok(if repeated.status() == StatusCode::BAD_REQUEST { response } else { repeated })
+                let response =
+                    if repeated.status() == StatusCode::BAD_REQUEST { response } else { repeated };
+                // Some caches state an age of 0 for the origin's answer.
+                let age_seconds = response
+                    .headers()
+                    .get(AGE)
+                    .and_then(|age| age.to_str().ok()?.parse::<u64>().ok());
+                let is_cached = response.status().is_client_error() && age_seconds > Some(0);
+                self.has_cached_absences.fetch_or(is_cached, Ordering::Relaxed);
+                Ok(response)
             }
             _ => Ok(response),
         }
@@ -125,5 +142,9 @@ impl ObjectSource for HttpSource {
     fn read_range(&self, name: &str, offset: u64, size_bytes: usize) -> Result<Option<Vec<u8>>> {
         (self.runtime.block_on(self.fetch_range(name, offset, size_bytes)))
             .map_err(|cause| HistoryStoreError::Request { name: name.to_owned(), cause })
+    }
+
+    fn has_cached_absences(&self) -> bool {
+        self.has_cached_absences.load(Ordering::Relaxed)
     }
 }

@@ -92,7 +92,26 @@ impl HistoryStore {
     /// Returns the next bytes of a genesis file from `offset`, which are empty at its end.
     pub fn read_genesis_part(&self, file_name: &str, offset: u64) -> Result<Option<Vec<u8>>> {
         let name = format_genesis_name(&self.chain_id, file_name);
-        self.source.read_range(&name, offset, GENESIS_PART_BYTES)
+        self.confirm_absence(self.source.read_range(&name, offset, GENESIS_PART_BYTES)?, Height(0))
+    }
+
+    /// Fails if a cache may have caused the absence of an object of `height`.
+    pub fn check_absence(&self, height: Height) -> Result<()> {
+        match self.source.has_cached_absences() {
+            true => Err(HistoryStoreError::CachedAbsence { height }),
+            false => Ok(()),
+        }
+    }
+
+    /// Performs [`Self::check_absence`] if `value` is absent although the manifest covers `height`.
+    fn confirm_absence<T>(&self, value: Option<T>, height: Height) -> Result<Option<T>> {
+        if value.is_none()
+            && let Err(error) = self.check_absence(height)
+            && height <= self.read_manifest()?.last_height
+        {
+            return Err(error);
+        }
+        Ok(value)
     }
 
     /// Returns the manifest, which is empty before the first publication.
@@ -137,9 +156,12 @@ impl HistoryStore {
             return Ok(Some(record));
         }
         let mut objects = self.list_partial_objects(segment)?.into_iter();
-        objects
-            .find(|(_, indices)| indices.contains(&index))
-            .map_or(Ok(None), |(name, _)| read_from(&name))
+        match objects.find(|(_, indices)| indices.contains(&index)) {
+            Some((name, _)) => read_from(&name),
+            // A true store can lack a history record of protocol version 1.
+            None if kind == RecordKind::HistoryRecord => Ok(None),
+            None => self.confirm_absence(None, height),
+        }
     }
 
     /// Returns the ascending heights of the published blocks in the segment of `height`.
@@ -178,7 +200,7 @@ impl HistoryStore {
     /// stated for the snapshot of `height`.
     pub fn read_snapshot_descriptor(&self, height: Height) -> Result<Option<Vec<u8>>> {
         let name = format_snapshot_name(&self.chain_id, height);
-        read_record(&*self.source, &name, 0, MAX_DESCRIPTOR_BYTES)
+        self.confirm_absence(read_record(&*self.source, &name, 0, MAX_DESCRIPTOR_BYTES)?, height)
     }
 
     /// Returns the chunk at `index` of the snapshot of `height`.

@@ -9,6 +9,11 @@ pub trait ObjectSource: Send + Sync {
     /// Returns `size_bytes` of the object `name` from `offset`, or fewer at its end. Returns `None`
     /// if the object does not exist.
     fn read_range(&self, name: &str, offset: u64, size_bytes: usize) -> Result<Option<Vec<u8>>>;
+
+    /// Returns whether a cache has answered a revalidation, so that no absence is certain.
+    fn has_cached_absences(&self) -> bool {
+        false
+    }
 }
 
 impl ObjectSource for StoragePath {

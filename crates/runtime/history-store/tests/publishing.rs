@@ -361,8 +361,7 @@ fn create_caching_router(directory: &std::path::Path) -> axum::Router {
 
 /// `history verify` exits with 5 at an absent record of the manifest's heights, and with 1 at an error.
 #[test]
-#[should_panic(expected = "known issue: a cached 404 counts as an absent record")]
-fn known_issue_cached_404_fails_a_true_store() {
+fn cached_404_is_no_absence_of_a_published_record() {
     let (directory, runtime) =
         (tempfile::tempdir().unwrap(), tokio::runtime::Runtime::new().unwrap());
     let path = StoragePath::from(directory.path().join("store"));
@@ -383,7 +382,7 @@ fn known_issue_cached_404_fails_a_true_store() {
     assert!(read_block(HistoryStore::new(path, CHAIN_ID)).unwrap().is_some());
     assert!(
         !matches!(read_block(open_store()), Ok(None)),
-        "known issue: a cached 404 counts as an absent record"
+        "a cached 404 counts as an absent record"
     );
 }
 

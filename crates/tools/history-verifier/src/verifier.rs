@@ -72,7 +72,11 @@ impl HistoryVerifier<'_> {
                 HistoryError::MissingRecord { height, cause }
                     if height <= required_height || required_height == Height(0) =>
                 {
-                    HistoryError::BadHeight { height, cause }
+                    let result = self.store.check_absence(height);
+                    result.map_or_else(HistoryError::Unavailable, |()| HistoryError::BadHeight {
+                        height,
+                        cause,
+                    })
                 }
                 error => error,
             });
