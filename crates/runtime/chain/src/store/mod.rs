@@ -225,6 +225,34 @@ impl Store {
         self.insert_leaf(record)
     }
 
+    /// Performs [`Self::write_history_record`] for `records`, which ascend by height.
+    pub fn write_history_records(&self, records: &[HistoryRecord]) -> Result<(), ChainError> {
+        let payloads = Vec::from_iter(records.iter().map(encode_versioned));
+        let heights = records.iter().map(|record| record.get_height().0);
+        self.logs
+            .history
+            .write_batch(&Vec::from_iter(heights.zip(payloads.iter().map(Vec::as_slice))))?;
+        records.iter().rev().try_for_each(|record| self.insert_leaf(record))
+    }
+
+    /// Stores all of `results` but the record itself, and returns that for [`HeightLog::write_batch`].
+    pub fn prepare_old_results(&self, results: &BlockResults) -> Result<Vec<u8>, ChainError> {
+        self.write_results_metadata(results, &ResultsRecord::new(results))?;
+        Ok(encode_versioned(results))
+    }
+
+    fn write_results_metadata(
+        &self,
+        results: &BlockResults,
+        record: &ResultsRecord,
+    ) -> Result<(), ChainError> {
+        self.index_finished_draws(results)?;
+        if let Some(file) = &self.results_digests {
+            file.write_digest(&record.compute_digest())?;
+        }
+        Ok(())
+    }
+
     pub fn insert_leaf(&self, record: &HistoryRecord) -> Result<(), ChainError> {
         Ok(self.leaves.insert_run(HistoryLeaf::from(record).into())?)
     }
@@ -245,11 +273,8 @@ impl Store {
 
     /// Stores `results` at their height, with their digest and their entries of the draw index.
     pub fn write_results(&self, results: &BlockResults) -> Result<(), ChainError> {
-        self.index_finished_draws(results)?;
         let (height, record) = (results.height.0, ResultsRecord::new(results));
-        if let Some(file) = &self.results_digests {
-            file.write_digest(&record.compute_digest())?;
-        }
+        self.write_results_metadata(results, &record)?;
         if self.logs.results.get_range().is_none_or(|range| range.end() + 1 == height) {
             match self.logs.results.append_payload(height, &record) {
                 // A salvage has extended the log meanwhile.

@@ -2,8 +2,9 @@
 
 use dervanta_storage::{HeightLog, HeightSet};
 use dervanta_sync::PinnedBlock;
-use dervanta_types::{Certificate, FinalBlock, Header, Height};
+use dervanta_types::{Certificate, FinalBlock, Header, Height, HistoryRecord};
 
+use super::history_repair::log_history_repair;
 use crate::store::{BlockLogs, HeightRecords, IMPORT_DIRECTORY_NAME, Link};
 use crate::{BlockArchive, ChainError, StoredChain};
 
@@ -26,7 +27,7 @@ impl StoredChain {
     pub(crate) fn find_stored_certificate(&self, header: &Header) -> Option<Certificate> {
         let (height, block_id) = (header.height, header.compute_id());
         match self.store.logs.read_block(height.get_next()).map(|child| child.block.header) {
-            Some(child) => child.parent_certificate.clone().filter(|_| child.parent_id == block_id),
+            Some(child) => get_parent_certificate(&child, header),
             None => (height < self.get_height() && self.find_block_id(height) == Some(block_id))
                 .then(|| Certificate::create_placeholder(header)),
         }
@@ -68,19 +69,76 @@ impl StoredChain {
         archive: &impl BlockArchive,
         height: Height,
     ) -> Result<bool, ChainError> {
-        let logs = &self.store.logs;
-        let mut has_stored = false;
-        if self.is_missing(&logs.history, height)
-            && let Some(record) = archive.read_history_record(height)
-        {
-            has_stored = self.repair_history_record(&record)?;
+        Ok(self.backfill_heights(archive, height, 1)? > 0)
+    }
+
+    /// Performs [`Self::backfill_height`] for up to `max_count` heights of one segment, from
+    /// `last_height` down, and copies that segment once. Returns the number of heights.
+    pub fn backfill_heights(
+        &self,
+        archive: &impl BlockArchive,
+        last_height: Height,
+        max_count: usize,
+    ) -> Result<usize, ChainError> {
+        let lower_heights =
+            (1..last_height.0).rev().take_while(|&height| !HeightLog::is_batch_end(height, 0));
+        let heights = std::iter::once(last_height).chain(lower_heights.map(Height)).take(max_count);
+        let record_count = self.backfill_history_records(archive, heights.clone())?;
+        Ok(record_count.max(self.backfill_blocks(archive, heights)?))
+    }
+
+    /// Stores the records of the descending `heights`, until one is present, absent or false.
+    fn backfill_history_records(
+        &self,
+        archive: &impl BlockArchive,
+        heights: impl Iterator<Item = Height>,
+    ) -> Result<usize, ChainError> {
+        let (log, mut records) = (&self.store.logs.history, Vec::<HistoryRecord>::new());
+        for height in heights.take_while(|&height| self.is_missing(log, height)) {
+            let record =
+                archive.read_history_record(height).filter(|record| match records.last() {
+                    Some(next) => next.frontier.get_root() == record.compute_root(),
+                    None => self.verify_history_record(record),
+                });
+            let Some(record) = record else { break };
+            records.push(record);
         }
-        if self.is_missing(&logs.blocks, height)
-            && let Some(block) = archive.read_block(height)
-        {
-            has_stored |= self.backfill_block(block)?;
+        records.reverse();
+        let _guard = self.store.pruning_lock.lock();
+        records.retain(|record| self.is_missing(log, record.get_height()));
+        self.store.write_history_records(&records)?;
+        records.iter().for_each(log_history_repair);
+        Ok(records.len())
+    }
+
+    /// Stores the blocks of the descending `heights`, until one is present, absent or false.
+    fn backfill_blocks(
+        &self,
+        archive: &impl BlockArchive,
+        heights: impl Iterator<Item = Height>,
+    ) -> Result<usize, ChainError> {
+        let (log, mut blocks, mut size_bytes) =
+            (&self.store.logs.blocks, Vec::<FinalBlock>::new(), 0);
+        for height in heights.take_while(|&height| self.is_missing(log, height)) {
+            let Some(FinalBlock { block, .. }) = archive.read_block(height) else { break };
+            let certificate = match blocks.last().map(|child| &child.block.header) {
+                Some(child) => get_parent_certificate(child, &block.header),
+                None => self.find_stored_certificate(&block.header),
+            };
+            let Some(certificate) = certificate.filter(|_| block.is_body_consistent()) else {
+                break;
+            };
+            size_bytes += block.header.sum_body_bytes() as usize;
+            blocks.push(FinalBlock { block, certificate });
+            if HeightLog::is_batch_end(height.0.saturating_sub(1), size_bytes) {
+                break;
+            }
         }
-        Ok(has_stored)
+        blocks.reverse();
+        let _guard = self.store.pruning_lock.lock();
+        blocks.retain(|block| self.is_missing(log, block.get_height()));
+        self.write_old_blocks(&mut blocks)?;
+        Ok(blocks.len())
     }
 
     /// Stores an untrusted block if it is missing and the verified chain names it, and returns whether it does.
@@ -161,4 +219,9 @@ impl StoredChain {
         }
         Ok(records.list_presence().contains(&true))
     }
+}
+
+/// Returns the certificate that `child` holds for `header`, if that is its parent.
+fn get_parent_certificate(child: &Header, header: &Header) -> Option<Certificate> {
+    child.parent_certificate.clone().filter(|_| child.parent_id == header.compute_id())
 }

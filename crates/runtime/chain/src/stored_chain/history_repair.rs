@@ -62,11 +62,7 @@ impl StoredChain {
             && self.verify_history_record(record)
             && self.write_if_missing(log, height, || self.store.write_history_record(record))?;
         if is_repair {
-            tracing::info!(
-                event = "history_record_repaired",
-                height = height.0,
-                "repaired a damaged history record"
-            );
+            log_history_repair(record);
         }
         Ok(is_repair)
     }
@@ -87,6 +83,11 @@ impl StoredChain {
     pub fn restore_leaves(&self) -> Result<(), ChainError> {
         self.store.restore_leaves()
     }
+}
+
+pub(super) fn log_history_repair(record: &HistoryRecord) {
+    let height = record.get_height().0;
+    tracing::info!(event = "history_record_repaired", height, "repaired a damaged history record");
 }
 
 fn list_last_heights(heights: HeightSet) -> Vec<Height> {

@@ -2,14 +2,23 @@
 //!
 //! Execution is the only way to verify all fields of results that the node has never held.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use dervanta_state::{BlockOutput, State};
-use dervanta_storage::HeightSet;
-use dervanta_types::Height;
+use dervanta_storage::{HeightLog, HeightSet};
+use dervanta_types::{Height, HistoryRecord};
 
 use crate::recovery::load_snapshot;
 use crate::{BlockArchive, ChainError, StoredChain};
+
+/// The recomputed records that await their write, since each write copies a segment.
+#[derive(Default)]
+struct RecordBatch {
+    history_records: BTreeMap<Height, HistoryRecord>,
+    /// The encoded results, ascending by height.
+    results: Vec<(u64, Vec<u8>)>,
+}
 
 impl StoredChain {
     /// Executes the lowest run of stored blocks that yields missing records, and returns whether
@@ -36,7 +45,12 @@ impl StoredChain {
             _ => load_snapshot(&self.genesis, &self.store.snapshots, base_height),
         };
         let cause = match state {
-            Ok(state) => self.replay_from(state, excluded_heights)?,
+            Ok(state) => {
+                let mut batch = RecordBatch::default();
+                let cause = self.replay_from(state, excluded_heights, &mut batch)?;
+                self.write_record_batch(batch)?;
+                cause
+            }
             Err(error) => Some(error.to_string()),
         };
         if let Some(cause) = cause {
@@ -62,6 +76,7 @@ impl StoredChain {
         &self,
         mut state: State,
         excluded_heights: &[Height],
+        batch: &mut RecordBatch,
     ) -> Result<Option<String>, ChainError> {
         let store = &self.store;
         loop {
@@ -84,14 +99,31 @@ impl StoredChain {
                 state.execute_block_with(&self.options.rules, &block);
             history_records.extend(self.compute_deferred_records(&state));
             let missing_heights = self.get_missing_heights(&store.logs.history);
-            // The highest comes first, so that each write joins the segment of the previous one.
-            (history_records.iter().rev())
-                .filter(|record| missing_heights.contains(&record.get_height().0))
-                .try_for_each(|record| store.write_history_record(record))?;
+            let records = history_records
+                .into_iter()
+                .filter(|record| missing_heights.contains(&record.get_height().0));
+            batch
+                .history_records
+                .extend(records.map(|record| (record.get_height(), HistoryRecord::clone(&record))));
             if self.get_missing_heights(&store.logs.results).contains(&height.0) {
-                store.write_results(&executed_block.results)?;
+                batch.results.push((height.0, store.prepare_old_results(&executed_block.results)?));
+            }
+            if HeightLog::is_batch_end(
+                height.0,
+                batch.results.iter().map(|(_, record)| record.len()).sum(),
+            ) {
+                self.write_record_batch(std::mem::take(batch))?;
             }
         }
+    }
+
+    fn write_record_batch(
+        &self,
+        RecordBatch { history_records, results }: RecordBatch,
+    ) -> Result<(), ChainError> {
+        self.store.write_history_records(&Vec::from_iter(history_records.into_values()))?;
+        let records = Vec::from_iter(results.iter().map(|(height, record)| (*height, &record[..])));
+        Ok(self.store.logs.results.write_batch(&records)?)
     }
 
     /// Returns, for each gap that can be filled now, the blocks from its base up to its first height.

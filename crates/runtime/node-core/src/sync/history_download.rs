@@ -56,6 +56,11 @@ pub struct HistoryDownloader {
     sources: Vec<HistorySource>,
     /// The position of the only source that the last step needed, and the start of that step.
     measurement: Option<(usize, Duration)>,
+    /// The number of heights that this step has backfilled.
+    backfilled_count: u32,
+    /// The position of the source of the last backfill, and how many heights it may supply next.
+    /// That doubles at each success, so that a slow source is measured with a single height.
+    batch_limit: (usize, usize),
     verifier: TrustRoot<Chain>,
     pinned_block: Option<PinnedBlock>,
     pin_backoff: Backoff,
@@ -98,6 +103,8 @@ impl HistoryDownloader {
             sources: sources.collect(),
             verifier: TrustRoot::new(chain.clone(), chain.head.get_genesis().header.clone()),
             measurement: None,
+            backfilled_count: 0,
+            batch_limit: (0, 1),
             pinned_block,
             pin_backoff: Backoff::default(),
             pin_ancestor: pinned_block,
@@ -114,7 +121,7 @@ impl HistoryDownloader {
         }
     }
 
-    /// Backfills one height of each gap, and returns any update of the tip and the delay until the
+    /// Backfills up to a segment of each gap, and returns any update of the tip and the delay until the
     /// next step. `checkpoint` is trusted, and `free_bytes` is the free space of the data directory.
     pub fn run_step(
         &mut self,
@@ -175,10 +182,11 @@ impl HistoryDownloader {
 
     /// The fastest source goes first. The others' costs decay, so that each is measured again.
     fn sort_sources(&mut self, now: Duration) {
+        let height_count = std::mem::take(&mut self.backfilled_count).max(1);
         if let Some((position, start_time)) = self.measurement.take() {
             for source in &mut self.sources {
                 source.cost = match source.position == position {
-                    true => now - start_time,
+                    true => (now - start_time) / height_count,
                     false => source.cost.saturating_sub((now - start_time) / COST_DECAY_DIVISOR),
                 };
             }
@@ -207,7 +215,12 @@ impl HistoryDownloader {
                 if !backoff.is_due(now) {
                     continue;
                 }
-                if stored.backfill_height(source, height)? {
+                let max_count =
+                    if self.batch_limit.0 == source.position { self.batch_limit.1 } else { 1 };
+                let height_count = stored.backfill_heights(source, height, max_count)?;
+                if height_count > 0 {
+                    self.batch_limit = (source.position, max_count.saturating_mul(2));
+                    self.backfilled_count += height_count as u32;
                     self.record_success(now, index);
                     has_stored = true;
                     break;

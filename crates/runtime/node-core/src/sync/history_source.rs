@@ -17,7 +17,7 @@ pub(super) struct HistorySource {
     store: HistoryStore,
     /// The position among `history_urls`, from 1. The log omits a URL, which may hold a password.
     pub position: usize,
-    /// The estimated duration of a step with this source.
+    /// The estimated duration of a height with this source.
     pub cost: Duration,
     failure_count: AtomicU64,
     /// The leaves of the last valid path, most of which the path of the next height shares.

@@ -9,6 +9,9 @@ use super::{HeightLog, MAX_HEIGHT_RECORD_BYTES};
 use crate::error::{Result, discard_corruption};
 use crate::record::validate_payload_size;
 
+/// Bounds the memory of a batch. A segment is then copied about twice.
+const MAX_BATCH_BYTES: usize = 32 << 20;
+
 /// A set of heights, which takes memory for each run of consecutive ones.
 pub type HeightSet = RangeInclusiveSet<u64>;
 
@@ -104,6 +107,12 @@ impl HeightLog {
         let is_append = self.get_range().is_none_or(|range| height > *range.end());
         let _rewrite_guard = (!is_append).then(|| self.rewrite_lock.lock());
         self.write_record(height, record)
+    }
+
+    /// Returns whether a batch of `size_bytes` should end between `height` and the next height,
+    /// because that usually starts another segment, or because the batch is large enough.
+    pub fn is_batch_end(height: u64, size_bytes: usize) -> bool {
+        height.is_multiple_of(MAX_SEGMENT_HEIGHTS as u64) || size_bytes >= MAX_BATCH_BYTES
     }
 
     /// Performs [`write`](Self::write) for `records`, which ascend by height. Below the last segment,
