@@ -173,6 +173,17 @@ impl MerkleTree {
         }
     }
 
+    /// Removes the leaves from `leaf_count`.
+    pub fn truncate_leaves(&mut self, leaf_count: usize) {
+        let Some(last_index) = leaf_count.checked_sub(1) else { return self.levels.clear() };
+        let Some(&last_leaf) = self.get_leaves().get(last_index) else { return };
+        self.levels.truncate(leaf_count.next_power_of_two().ilog2() as usize + 1);
+        for (level, nodes) in self.levels.iter_mut().enumerate() {
+            nodes.truncate((last_index >> level) + 1);
+        }
+        self.update_leaves([(last_index, last_leaf)]);
+    }
+
     /// Returns the path of the leaf at `leaf_index`, or `None` if it is out of range.
     pub fn prove_leaf(&self, leaf_index: usize) -> Option<MerklePath> {
         self.get_leaves().get(leaf_index)?;

@@ -1,11 +1,16 @@
 //! The queries of statements and past balances.
 
+use std::time::Duration;
+
 use dervanta_api::{IndexResult, PageRequest};
 use dervanta_types::api::ErrorCode;
 use dervanta_types::*;
 
 use crate::Index;
 use crate::history::{HistoryResult, PastAccounts, Position, StateReader};
+
+/// A request waits this long for the table of past balances, whose holder may be on a stalled disk.
+const TABLE_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Index {
     pub(super) fn list_statement(
@@ -64,9 +69,11 @@ impl Index {
                 let message = format!("account {id} does not exist at height {height}");
                 return Err(self.create_error(ErrorCode::NotFound, message));
             }
-            // The table of another height is freed first. No lock is held during a disk read.
-            let cached_table = self.past_accounts.lock().take();
-            let mut table = match cached_table.filter(|table| table.height == height) {
+            // Concurrent requests take turns with one table, since each would otherwise build its own.
+            let mut cached_table = (self.past_accounts.try_lock_for(TABLE_WAIT_TIMEOUT))
+                .ok_or_else(|| self.create_unavailable_error())?;
+            let table = cached_table.take().map(|table| table.move_to(reader, &summary.ledger));
+            let mut table = match self.check_result(table.unwrap_or(Ok(None)))? {
                 Some(table) => table,
                 None => self.check_result(PastAccounts::load(reader, &summary.ledger))?,
             };
@@ -75,7 +82,7 @@ impl Index {
                 return Err(self.create_unavailable_error());
             }
             let proofs = accounts.iter().map(|&id| table.prove_account(reader, id)).collect();
-            *self.past_accounts.lock() = Some(table);
+            *cached_table = Some(table);
             Ok(BalancesResponse { height, summary, proofs: self.check_result(proofs)? })
         })
     }

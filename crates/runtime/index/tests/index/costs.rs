@@ -54,8 +54,7 @@ fn page_of_tickets_decodes_the_wins_of_a_draw_once() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each height rebuilds the account table")]
-fn known_issue_balance_proof_of_another_height_hashes_every_account() {
+fn balance_proof_of_another_height_hashes_only_the_changed_accounts() {
     let mut allocation = build_allocation();
     let account = Account::new(get_public_key(), Amount(1));
     (0..100_000).for_each(|_| allocation.add_account(account));
@@ -74,6 +73,6 @@ fn known_issue_balance_proof_of_another_height_hashes_every_account() {
         [[1, 1], [2, 1]].map(|heights| measure_query(|| prove_balances(heights)));
     assert!(
         different_bytes < 5 * equal_bytes,
-        "known issue: each height rebuilds the account table: {different_bytes}, {equal_bytes}"
+        "each height rebuilds the account table: {different_bytes}, {equal_bytes}"
     );
 }

@@ -180,6 +180,19 @@ fn keeps_a_statement_unchanged_while_blocks_arrive() {
     assert_eq!(StatementPage { height: expected.height, ..actual }, expected);
 }
 
+/// Nearby heights update the previous table, and distant ones rebuild it.
+#[test]
+fn proves_balances_at_heights_in_any_order() {
+    let (chain, directory) = (TestChain::new(7), TempDir::new().unwrap());
+    chain.execute_random_blocks(120);
+    let node = Node::start(&chain, directory.path());
+    node.wait_for_history();
+    let heights = (0..=120).chain((0..118).flat_map(|height| [height + 2, height]));
+    for height in heights.chain((0..20).map(|index| index * 53 % 121)) {
+        node.check_past_accounts(Height(height));
+    }
+}
+
 #[test]
 fn proves_all_accounts_at_every_covered_height() {
     let (chain, directory) = (TestChain::new(7), TempDir::new().unwrap());
