@@ -18,6 +18,12 @@ These alternatives were compared by reasoning:
 | Replace the log | A key that was copied by mistake would destroy the right log. |
 | Bind the log to the inode of `identity.key` | `cp` keeps the inode, and a secret that is mounted anew at each start would never have a complete log. |
 
-## Limit
+## Directories of earlier releases
 
-A directory that an earlier release wrote has no owner until this release first starts on it, so a key that is replaced before then goes undetected. Treating such a log as incomplete would stop every chain whose validators upgrade during a pause. `known_issue_log_without_an_owner_passes_for_a_restored_identity` shows it.
+Those have no owner until this release first starts on them, so a key that was replaced before then went undetected. Treating every such log as incomplete would stop each chain whose validators upgrade during a pause. The first start therefore marks only two kinds of log: an unused one, and one whose last write precedes the last change of `identity.key`. A validator that ran until its upgrade has neither. The mark keeps the records, since the key may only have been written again.
+
+The times can only add a mark. They miss a key that keeps its old modification time and its inode's creation time, if the log's metadata was changed too, and a key with which an earlier release has already started.
+
+`unused_log_without_an_owner_is_incomplete_for_a_restored_identity` and `used_log_without_an_owner_is_incomplete_only_for_a_newer_identity` show it.
+
+The cost is one restart fence for a node whose key file is written anew at each start. If over a third of the validators do that and upgrade together, or launch a chain with unused keys of an earlier release, they need `dervanta recover`.

@@ -4,6 +4,7 @@
 //! the data never makes a validator forget what it has signed.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use dervanta_crypto::{Ed25519PublicKey, serde_array};
@@ -227,6 +228,21 @@ impl KeyDirectory {
             Ok(actual) => Err(KeyError::OtherIdentity { log_path, actual, expected }),
             Err(cause) => Err(KeyError::MalformedOwnerFile { path, cause }),
         }
+    }
+
+    /// Returns whether `identity.key` may have been replaced since the last write of the safety log.
+    pub(crate) fn is_identity_newer_than_log(&self) -> Result<bool, KeyError> {
+        let read_metadata =
+            |path: PathBuf| path.metadata().map_err(|cause| KeyError::Io { path, cause });
+        let key = read_metadata(self.directory.join(IDENTITY_FILE_NAME))?;
+        let log = read_metadata(self.get_safety_log_path())?;
+        let write_time = (log.mtime(), log.mtime_nsec());
+        // A restore can preserve the modification time, and then shows only in the inode's times. A
+        // recursive chown changes the inodes of both files.
+        let has_only_key_changed = (log.ctime(), log.ctime_nsec()) <= write_time
+            && (key.ctime(), key.ctime_nsec()) > write_time;
+        let content_time = key.modified().ok().max(key.created().ok());
+        Ok(has_only_key_changed || content_time > log.modified().ok())
     }
 
     /// Binds the safety log to this identity, unless it is another's. The caller has locked the

@@ -22,6 +22,28 @@ pub(crate) fn bind_safety_log(path: &StoragePath) -> Result<()> {
     Ok(path.get_parent().sync_directory()?)
 }
 
+/// Binds a log without an owner to the identity of the locked `keys`. It first marks the log as
+/// incomplete, unless a node has used it since the last change of `identity.key`.
+fn adopt_safety_log(keys: &KeyDirectory) -> Result<()> {
+    let path = keys.get_safety_log_path();
+    if !keys.check_safety_log_owner()? && path.exists() {
+        // An open can truncate the log, and so change its times.
+        let is_identity_newer = keys.is_identity_newer_than_log()?;
+        if let OpenedSafetyLog::Intact { mut log, records } = SafetyLog::open(path)?
+            && (is_identity_newer || records.is_empty())
+        {
+            tracing::warn!(
+                event = "safety_log_incomplete",
+                "the safety log names no owner, and is unused or older than identity.key, so it may \
+                 be another identity's"
+            );
+            log.append(&encode_versioned(&SafetyRecord::MarkedIncomplete))?;
+            log.sync()?;
+        }
+    }
+    Ok(keys.bind_safety_log_owner()?)
+}
+
 /// Locks `key_directory`, since two processes on one log would sign conflicting votes, and opens its
 /// log with [`open_safety_log`].
 pub(crate) fn lock_safety_log(
@@ -29,7 +51,7 @@ pub(crate) fn lock_safety_log(
 ) -> Result<(DirectoryLock, SafetyLog, SafetyState)> {
     let keys = KeyDirectory::open(key_directory)?;
     let lock = DirectoryLock::acquire(key_directory)?;
-    keys.bind_safety_log_owner()?;
+    adopt_safety_log(&keys)?;
     let (log, state) = open_safety_log(&keys.get_safety_log_path().into())?;
     Ok((lock, log, state))
 }
@@ -118,6 +140,7 @@ mod tests {
                 ["new", "successor"].map(|name| directory.path().join(name));
             let log_path = KeyDirectory::create(&key_directory).unwrap().get_safety_log_path();
             if !has_owner_file {
+                sign_at_height(&key_directory, Height(1));
                 fs::remove_file(key_directory.join("safety-log-owner.json")).unwrap();
                 assert!(!load_state(&key_directory).is_incomplete());
             }
@@ -137,8 +160,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the log passes as current")]
-    fn known_issue_log_without_an_owner_passes_for_a_restored_identity() {
+    fn unused_log_without_an_owner_is_incomplete_for_a_restored_identity() {
         let directory = tempfile::tempdir().unwrap();
         let (former_directory, _, _) = create_used_log(directory.path());
         let key_directory = directory.path().join("new");
@@ -149,6 +171,34 @@ mod tests {
         let is_complete =
             lock_safety_log(&key_directory).is_ok_and(|(.., state)| !state.is_incomplete());
         assert!(!is_complete, "the log passes as current");
+    }
+
+    #[test]
+    fn used_log_without_an_owner_is_incomplete_only_for_a_newer_identity() {
+        for (is_replaced, keeps_modification_time) in [(false, false), (true, false), (true, true)]
+        {
+            let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let (former_directory, ..) = create_used_log(directories[0].path());
+            let (key_directory, log_path, _) = create_used_log(directories[1].path());
+            fs::remove_file(key_directory.join("safety-log-owner.json")).unwrap();
+            let [source_path, key_path] =
+                [former_directory, key_directory.clone()].map(|path| path.join("identity.key"));
+            let read_time = |path: &Path| path.metadata().unwrap().modified().unwrap();
+            // The file system's clock advances in steps.
+            while is_replaced && read_time(&key_path) <= read_time(&log_path) {
+                fs::copy(&source_path, &key_path).unwrap();
+            }
+            if keeps_modification_time {
+                fs::File::open(&key_path).unwrap().set_modified(read_time(&source_path)).unwrap();
+            }
+            for _ in 0..2 {
+                let state = load_state(&key_directory);
+                assert_eq!(
+                    (state.is_incomplete(), state.get_signed_height()),
+                    (is_replaced, Height(3))
+                );
+            }
+        }
     }
 
     /// Erases the file identity, which the releases before protocol version 3 did not store.
