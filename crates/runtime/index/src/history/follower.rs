@@ -13,6 +13,7 @@ use tracing::{info, warn};
 use super::completion::complete_partition;
 use super::directory::remove_from_store;
 use super::error::{HistoryError, HistoryResult};
+use super::return_replay::ReturnReplay;
 use super::shared_store::StoreGuard;
 use super::store::{HistoryStore, TipState};
 use crate::{BlockAbsence, Index, Replay};
@@ -38,6 +39,8 @@ pub(crate) struct HistoryFollower {
     flushed_base_height: Option<Height>,
     /// It appends blocks to the store once it has reached the store's height.
     replay: Option<Box<dyn Replay>>,
+    /// It advances only while no block can be appended.
+    return_replay: ReturnReplay,
 }
 
 impl HistoryFollower {
@@ -53,6 +56,7 @@ impl HistoryFollower {
             has_lost_partition: false,
             flushed_base_height: None,
             replay,
+            return_replay: ReturnReplay::default(),
         }
     }
 
@@ -65,9 +69,10 @@ impl HistoryFollower {
         let damage = index.history_damage.lock().take();
         let result = match damage {
             Some(error) => Err(error),
-            None if is_open => {
-                self.apply_retention(index).and_then(|()| self.append_next_block(index))
-            }
+            None if is_open => self.apply_retention(index).and_then(|()| {
+                Ok(self.append_next_block(index)?
+                    || self.return_replay.advance_replay(index, &read_store(index))?)
+            }),
             None => self.open_store(index),
         };
         result.unwrap_or_else(|error| self.handle_error(index, error))
@@ -76,6 +81,7 @@ impl HistoryFollower {
     /// Closes the store, and returns whether to open it again at once.
     fn handle_error(&mut self, index: &Index, mut error: HistoryError) -> bool {
         replace_store(index, None);
+        self.return_replay = ReturnReplay::default();
         if let HistoryError::Damaged { directory, .. }
         | HistoryError::Incompatible { directory, .. } = &error
         {

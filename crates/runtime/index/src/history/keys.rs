@@ -94,6 +94,7 @@ enum Tag {
     AccountPlays,
     TablePlays,
     CompleteHeight,
+    ReturnHeight,
 }
 
 /// The key of the format version, the chain ID and the base height.
@@ -101,6 +102,10 @@ pub(super) const HEADER_KEY: [u8; 1] = [Tag::Header as u8];
 
 /// The key of the height up to which a partition needs no [completion](super::completion).
 pub(super) const COMPLETE_HEIGHT_KEY: [u8; 1] = [Tag::CompleteHeight as u8];
+
+/// The key of the height up to which a partition needs no [replay](super::return_replay) for its
+/// returned prizes.
+pub(super) const RETURN_HEIGHT_KEY: [u8; 1] = [Tag::ReturnHeight as u8];
 
 /// The start of each key of [`List::Trades`].
 pub(super) const TRADE_PREFIX: [u8; 1] = [Tag::Trades as u8];

@@ -16,6 +16,7 @@ mod past_accounts;
 mod plays;
 mod prizes;
 mod reader;
+mod return_replay;
 mod returns;
 mod shared_store;
 mod statements;

@@ -2,14 +2,14 @@
 //!
 //! Retention deletes whole partitions, which costs no tombstone and no compaction.
 
-use dervanta_types::encoding::{Versioned, decode_versioned, encode_versioned};
+use dervanta_types::encoding::{Versioned, decode, decode_versioned, encode_versioned};
 use dervanta_types::{ChainId, Height};
 use fjall::{AbstractTree, Database, Keyspace, KvPair};
 use serde::{Deserialize, Serialize};
 
 use super::database::{limit_memtables, open_keyspace};
 use super::error::{HistoryError, HistoryResult};
-use super::keys::{HEADER_KEY, List, Position};
+use super::keys::{HEADER_KEY, List, Position, RETURN_HEIGHT_KEY};
 
 /// Version of the keys and values. A partition with another version is quarantined.
 const LAYOUT_VERSION: u32 = 1;
@@ -101,6 +101,12 @@ impl Partition {
         let header = Header { layout_version: LAYOUT_VERSION, chain_id, base_height };
         keyspace.insert(HEADER_KEY, encode_versioned(&header))?;
         Ok(Self { keyspace, base_height })
+    }
+
+    /// Returns the height of [`RETURN_HEIGHT_KEY`].
+    pub fn load_return_height(&self) -> HistoryResult<Height> {
+        let value = self.keyspace.get(RETURN_HEIGHT_KEY)?;
+        Ok(value.map(|value| decode(&value)).transpose()?.unwrap_or(self.base_height))
     }
 
     /// Deletes the content, and returns the empty keyspace.

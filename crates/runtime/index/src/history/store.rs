@@ -217,6 +217,15 @@ impl HistoryStore {
         &self.partitions[self.find_partition_index(height)]
     }
 
+    /// Returns each visible partition with its last height.
+    pub(super) fn iter_partitions(&self) -> impl Iterator<Item = (&Partition, Height)> {
+        let last_heights = self.partitions[1..].iter().map(|partition| partition.base_height);
+        self.partitions
+            .iter()
+            .map(|partition| &**partition)
+            .zip(last_heights.chain([self.get_height()]))
+    }
+
     /// Returns whether the newest partition has its share of `retention`.
     pub(super) fn is_partition_full(&self, retention: NonZeroU64) -> bool {
         let height = self.get_height();

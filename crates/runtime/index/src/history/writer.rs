@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::HistoryStore;
 use super::database::{flush_memtables, limit_memtables};
 use super::error::HistoryResult;
-use super::keys::{COMPLETE_HEIGHT_KEY, List, ListKey, Position};
+use super::keys::{COMPLETE_HEIGHT_KEY, List, ListKey, Position, RETURN_HEIGHT_KEY};
 use super::store::{Tip, TipState};
 use crate::block::{describe_transactions, split_trace};
 use crate::{ReplayedBlock, StateDescription};
@@ -159,10 +159,24 @@ impl HistoryStore {
             untraced_height = height;
         }
         batch.insert(&writer.keyspace, COMPLETE_HEIGHT_KEY, encode(&height));
+        if self.get_partition(height).load_return_height()? >= parent.height {
+            batch.insert(&writer.keyspace, RETURN_HEIGHT_KEY, encode(&height));
+        }
         writer.finish_block(batch)?;
         // `parent_state` keeps the old ledger alive until the lock is released.
         *self.tip.lock() = Tip { height, untraced_height, state };
         Ok(())
+    }
+
+    /// Adds the returned prizes of `block`, which is already in the store.
+    pub(super) fn insert_returns(
+        &self,
+        ReplayedBlock { results, trace, .. }: &ReplayedBlock,
+    ) -> HistoryResult<()> {
+        let keyspace = self.get_partition(results.height).keyspace.clone();
+        let mut writer = BlockWriter::new(self.database.clone(), keyspace, results.height);
+        writer.add_returns(results, trace.as_deref().unwrap_or_default());
+        Ok(writer.finish_block(self.database.batch())?)
     }
 
     fn load_revert_cost(&self, height: Height) -> HistoryResult<u64> {

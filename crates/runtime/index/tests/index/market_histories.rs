@@ -236,6 +236,44 @@ fn remove_new_keys(directory: &Path) -> usize {
     keys.len()
 }
 
+/// Removes the returned prizes, and the key of their height.
+fn remove_returns(directory: &Path) {
+    let database = fjall::Database::builder(directory.join("index")).open().unwrap();
+    let keyspace = database.keyspace("history", Default::default).unwrap();
+    let is_return = |key: &[u8]| matches!(key[0], 3 | 4) && key[key.len() - 4] >> 5 == 1;
+    let keys = keyspace.iter().map(|entry| entry.key().unwrap());
+    let keys = Vec::from_iter(keys.filter(|key| is_return(key) || **key == [23]));
+    keys.iter().for_each(|key| keyspace.remove(key.clone()).unwrap());
+    database.persist(fjall::PersistMode::SyncAll).unwrap();
+}
+
+#[test]
+fn older_history_gains_the_returns_of_each_block_that_the_node_can_execute() {
+    for base_height in [0, 10].map(Height) {
+        let (chain, directory) = (create_chain(0), TempDir::new().unwrap());
+        let list_returns = |node: &Node| {
+            let accounts = (0..chain.read_ledger().get_summary().account_count).map(AccountId);
+            let read_entries = |account| {
+                node.read_list(Some(Height(1)), |index, page| {
+                    index.read_history(account, PageRequest { has_returns: true, ..page })
+                })
+            };
+            Vec::from_iter(accounts.flat_map(read_entries).filter_map(|entry| match entry {
+                AccountHistoryEntry::Return(entry) => Some(entry),
+                _ => None,
+            }))
+        };
+        let mut expected = list_returns(&Node::start(&chain, directory.path()));
+        expected.retain(|entry| entry.height > base_height);
+        assert!(!expected.is_empty());
+        remove_returns(directory.path());
+
+        chain.availability.lock().base_height = base_height;
+        let node = Node::start(&chain, directory.path());
+        node.wait_until(|| list_returns(&node) == expected);
+    }
+}
+
 #[test]
 fn completes_an_older_history_without_its_blocks() {
     let (chain, directory) = (create_chain(0), TempDir::new().unwrap());
