@@ -55,3 +55,9 @@ With real queues at simulated servers, all flooded by 3,000 of 10,000 validators
 
 - A requester that knows only a few servers, as in the tester's script, has no assigned one or shares them with every attacker. No order of service can help it: 251 indistinguishable peers share 20 MiB a second, so 12 MiB take some of them 150 s. The script still fails, with 6 of 12 chunks after 180 s. The requester would need to learn current validators before it has a state. `known_issue_flood_starves_a_requester_that_knows_few_servers` records it.
 - For about 3% of keys, at least half of the 24 assigned servers are faulty (computed). An attacker can also choose new keys that share one victim's servers. Such a node gains nothing from them.
+
+### No order of service passes that test
+
+The test gives one server 3,001 peers with the same requests at the same times, and none has a reserved share or an earlier cost. Any of them could be the correct one. The server sends five chunks a second, so within the lifetime of a request it leaves at least 2,900 unanswered, whatever its rule. A rule that favours the test's requester only starves another ID. Smaller chunks or a longer lifetime avoid the timeout, but leave each peer 1.7 KiB a second.
+
+A fix must therefore give the requester more servers. Their addresses are in the state that it lacks, and no message of this wire version carries them. Taking them from the unverified first chunks of a snapshot needs those chunks, which the flood withholds. No code was tried.
