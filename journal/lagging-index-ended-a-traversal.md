@@ -8,8 +8,10 @@ A model testing the clients listed an account's 150 items while one of two archi
 
 **Lists by price.** Released Rust clients parse a cursor as 128 bits, and a price takes 64. The first release of version 4 would read a height in the other half as an ID, and silently skip entries, so the first fix left these lists out. That release stops at version 5. From then on, the cursors of listings by price and of the best offers hold a height of 30 bits beside an ID of 32. Beyond either limit they omit the height. Variable-length integers were dropped, since a price with 18 decimals leaves too little space.
 
-**What the node cannot fix.** The cursors of validators, groups and DKGs are documented as IDs, and released clients parse them as 32 bits. For those lists the SDKs pass `min_height`. A rule by the clock, under which a node would serve a later page only with a fresh block, was rejected as a guess.
+**Validators, groups and DKGs.** Their cursor was an ID of 32 bits. From version 5 it is a number of 53 bits: a flag, a height of 28 bits and an ID of 24. A plain ID is still accepted. The released TypeScript SDK passes the number on unchanged. The released Rust client fails to parse a page that has a successor, which is an error and no short list. A height modulo a few bits would have fitted 32 bits, and was rejected as a guess, like a rule by the clock.
 
-**Tests.** `lagging_node_refuses_the_cursor_of_a_later_page`, `lagging_node_refuses_the_cursor_of_a_price_from_version_5`, `lagging_node_refuses_the_cursor_of_an_offer`, and `known_issue_lagging_node_serves_the_cursor_of_a_validator`.
+**What the node cannot fix.** Before version 5, a node of the first release reads every bit of these cursors and of those by price, so none can hold a height. The cursor of a draw's tickets is an index that clients compute, and the released Rust client parses it as 32 bits while it verifies a draw. Both SDKs and the CLI pass `min_height` in a traversal, and compare a ticket list with the draw's proven `purchase_count`.
 
-**Cost.** A node of the first release of version 4 answers 400 to a cursor with a height. Clients then ask another endpoint.
+**Tests.** `lagging_node_refuses_the_cursor_of_a_later_page`, `lagging_node_refuses_the_cursor_of_a_price_from_version_5`, `lagging_node_refuses_the_cursor_of_an_offer`, and `lagging_node_refuses_the_cursor_of_a_validator`.
+
+**Cost.** A node of the first release of version 4 answers 400 to a cursor with a height. Clients then ask another endpoint. That node converts the whole cursor to an ID, so no encoding of a height passes it. The alternative is to omit the height until version 5, which trades that error for the short list.

@@ -9,15 +9,36 @@ use crate::{AccountId, Amount, GroupId, Height, NetworkKey, ValidatorId, Validat
 /// Maximum number of entries in one [`ViewPage`].
 pub const MAX_VIEW_PAGE_SIZE: usize = 200;
 
-/// `GET /v1/validators`, `GET /v1/groups` and `GET /v1/dkgs`, each with `?cursor=ID&limit=N`
+/// `GET /v1/validators`, `GET /v1/groups` and `GET /v1/dkgs`, each with `?cursor=C&limit=N`
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ViewPage<V> {
     /// Height of the state that was read.
     pub height: Height,
-    /// The entries from the ID `cursor`, ascending.
+    /// The entries from `cursor`, ascending by ID.
     pub entries: Vec<V>,
-    /// Cursor of the next page; `None` on the last.
-    pub next_cursor: Option<u32>,
+    /// Cursor of the next page; `None` on the last. It is below 2^53.
+    pub next_cursor: Option<u64>,
+}
+
+/// Marks a cursor that holds a height above its ID.
+const HEIGHT_FLAG: u64 = 1 << 52;
+const CURSOR_ID_BITS: u32 = 24;
+
+/// Returns the cursor of `id` after a [`ViewPage`] at `height`. It is the plain ID if `id` is 2^24 or
+/// more, or if `height` is 2^28 or more.
+pub fn encode_view_cursor(height: Height, id: u32) -> u64 {
+    let has_space = id >> CURSOR_ID_BITS == 0 && height.0 < HEIGHT_FLAG >> CURSOR_ID_BITS;
+    u64::from(id) | if has_space { HEIGHT_FLAG | height.0 << CURSOR_ID_BITS } else { 0 }
+}
+
+/// Returns the arguments of [`encode_view_cursor`], with height 0 for a plain ID.
+pub fn decode_view_cursor(cursor: u64) -> Option<(Height, u32)> {
+    match cursor ^ HEIGHT_FLAG {
+        fields @ ..HEIGHT_FLAG => {
+            Some((Height(fields >> CURSOR_ID_BITS), (fields % (1 << CURSOR_ID_BITS)) as u32))
+        }
+        _ => Some((Height(0), cursor.try_into().ok()?)),
+    }
 }
 
 /// `GET /v1/validators/{id}`, `GET /v1/groups/{id}` and `GET /v1/dkgs/{id}`
@@ -244,5 +265,27 @@ impl MembershipView for DkgView {
 
     fn get_id(&self) -> u32 {
         self.group_id.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cursor_keeps_every_id_and_each_height_that_fits() {
+        let (max_height, max_id) = ((1 << 28) - 1, (1 << 24) - 1);
+        for (height, id, expected_height) in [
+            (1, 0, 1),
+            (max_height, max_id, max_height),
+            (max_height + 1, 7, 0),
+            (1, max_id + 1, 0),
+            (1, u32::MAX, 0),
+        ] {
+            let cursor = encode_view_cursor(Height(height), id);
+            assert!(cursor < 1 << 53);
+            assert_eq!(decode_view_cursor(cursor), Some((Height(expected_height), id)));
+        }
+        assert_eq!([1 << 32, 1 << 53].map(decode_view_cursor), [None, None]);
     }
 }

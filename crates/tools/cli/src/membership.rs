@@ -140,9 +140,9 @@ impl DkgCommand {
 
 #[derive(clap::Args)]
 pub struct PageOptions {
-    /// Lowest ID to list: the next_cursor of the previous page
-    #[arg(long, value_name = "ID", default_value_t = 0)]
-    cursor: u32,
+    /// The next_cursor of the previous page, or the lowest ID to list
+    #[arg(long, default_value_t = 0)]
+    cursor: u64,
     /// Maximum number of entries
     #[arg(long, value_name = "COUNT", default_value_t = MAX_VIEW_PAGE_SIZE as u16)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_VIEW_PAGE_SIZE as i64))]

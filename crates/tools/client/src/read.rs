@@ -194,11 +194,11 @@ impl Client {
         self.endpoints.read_with_failover(|node| node.get_view(id, self.get_read_options())).await
     }
 
-    /// Returns at most `limit` validators, groups or DKGs from the ID `cursor`, as one node
-    /// describes them. They are not verified.
+    /// Returns at most `limit` validators, groups or DKGs as one node describes them. They are
+    /// not verified. `cursor` is the previous page's `next_cursor`, or the first ID.
     pub async fn get_unverified_page<V: MembershipView>(
         &self,
-        cursor: u32,
+        cursor: u64,
         limit: usize,
     ) -> Result<ViewPage<V>, ClientError> {
         (self.endpoints)
@@ -213,7 +213,7 @@ impl Client {
     pub async fn get_unverified_groups(
         &self,
         stage: GroupStage,
-        cursor: u32,
+        cursor: u64,
         limit: usize,
     ) -> Result<ViewPage<GroupView>, ClientError> {
         (self.endpoints)

@@ -11,7 +11,7 @@ pub async fn fetch_views<V: MembershipView>(
     first_id: u32,
     options: ReadOptions,
 ) -> Result<(Height, Vec<V>)> {
-    let (mut views, mut cursor) = (Vec::new(), first_id);
+    let (mut views, mut cursor) = (Vec::new(), first_id.into());
     loop {
         let page = node.get_view_page(cursor, MAX_VIEW_PAGE_SIZE, options).await?;
         views.extend(page.entries);

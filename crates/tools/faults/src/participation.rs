@@ -79,7 +79,8 @@ impl Runner {
             (ValidatorId(index as u32), self.cluster.get_client(index).clone());
         let read_view = async |height| {
             let options = api::ReadOptions { min_height: height, ..Default::default() };
-            let mut page = client.get_view_page::<ValidatorView>(validator.0, 1, options).await?;
+            let mut page =
+                client.get_view_page::<ValidatorView>(validator.0.into(), 1, options).await?;
             page.entries.pop().context("the validator is not registered")
         };
         let before = read_view(self.known_height).await?;
@@ -108,8 +109,10 @@ impl Runner {
             ensure!(status.height >= height, "node {reader} is below height {height}");
             let mut validators = Vec::new();
             for id in 0..status.validator_count {
-                let views =
-                    client.get_view_page::<ValidatorView>(id, 1, Default::default()).await?.entries;
+                let views = client
+                    .get_view_page::<ValidatorView>(id.into(), 1, Default::default())
+                    .await?
+                    .entries;
                 validators.extend(views.into_iter().map(|view| view.participation));
             }
             let (chain, later) = (status.chain_participation, client.get_status().await?);

@@ -44,7 +44,7 @@ impl EndpointList {
 }
 
 async fn label_endpoints(client: &Client, mut urls: Vec<String>) -> Result<Client, ClientError> {
-    let cursors = (0..urls.len() as u32).step_by(MAX_VIEW_PAGE_SIZE);
+    let cursors = (0..urls.len() as u64).step_by(MAX_VIEW_PAGE_SIZE);
     let reads = cursors
         .map(|cursor| client.get_unverified_page::<ValidatorView>(cursor, MAX_VIEW_PAGE_SIZE));
     let views = try_join_all(reads).await?.into_iter().flat_map(|page| page.entries);

@@ -55,9 +55,10 @@ pub(super) fn build_view_router() -> ApiRouter {
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct ViewPageOptions {
-    /// The least ID to list.
+    /// The `next_cursor` of the previous page, or the least ID to list.
     #[serde(default)]
-    cursor: u32,
+    #[param(maximum = 9007199254740991_u64)]
+    cursor: u64,
     /// Maximum number of entries.
     #[param(minimum = 1, maximum = 200, default = 200)]
     limit: Option<usize>,
@@ -174,12 +175,18 @@ async fn get_dkg(
 async fn read_page<V: MembershipView>(
     context: &Context,
     reader: impl PageReader<V>,
-    options: FreshnessOptions,
+    mut options: FreshnessOptions,
     ViewPageOptions { cursor, limit }: ViewPageOptions,
 ) -> HttpResult<ViewPage<V>> {
     let limit = limit.unwrap_or(MAX_VIEW_PAGE_SIZE);
     check_count(context, "limit", limit, MAX_VIEW_PAGE_SIZE)?;
-    let read = move |backend: &Backend, _| reader(backend, cursor, limit);
+    let (height, first_id) = decode_view_cursor(cursor).ok_or_else(|| {
+        let message = format!("cursor {cursor} does not belong to this list");
+        context.create_error(ErrorCode::InvalidRequest, message)
+    })?;
+    // A node below the previous page would omit the entries that it has not reached.
+    options.min_height = options.min_height.max(Some(height));
+    let read = move |backend: &Backend, _| reader(backend, first_id, limit);
     context.read_current_state(options.into(), read).await
 }
 
@@ -189,7 +196,7 @@ async fn read_entry<V: MembershipView>(
     options: FreshnessOptions,
     id: u32,
 ) -> HttpResult<ViewResponse<V>> {
-    let page = ViewPageOptions { cursor: id, limit: Some(1) };
+    let page = ViewPageOptions { cursor: id.into(), limit: Some(1) };
     let ViewPage { height, mut entries, .. } = read_page(context, reader, options, page).await?;
     let entry = entries.pop().filter(|entry| entry.get_id() == id);
     entry.map(|entry| ViewResponse { height, entry }).ok_or_else(|| {

@@ -8,7 +8,7 @@ use super::ProofService;
 
 impl MembershipSource for ProofService {
     fn read_validators(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<ValidatorView>> {
-        Ok(list_validators(&self.head.read_visible_state()?.membership, cursor, limit))
+        self.read_view_page(|membership| list_validators(membership, cursor, limit))
     }
 
     fn read_groups(
@@ -17,11 +17,27 @@ impl MembershipSource for ProofService {
         cursor: u32,
         limit: usize,
     ) -> ReadResult<ViewPage<GroupView>> {
-        Ok(list_groups(&self.head.read_visible_state()?.membership, stage, cursor, limit))
+        self.read_view_page(|membership| list_groups(membership, stage, cursor, limit))
     }
 
     fn read_dkgs(&self, cursor: u32, limit: usize) -> ReadResult<ViewPage<DkgView>> {
-        Ok(list_dkgs(&self.head.read_visible_state()?.membership, cursor, limit))
+        self.read_view_page(|membership| list_dkgs(membership, cursor, limit))
+    }
+}
+
+impl ProofService {
+    /// Adds the height of the page to the plain cursor of `list_views`.
+    fn read_view_page<V>(
+        &self,
+        list_views: impl FnOnce(&Membership) -> ViewPage<V>,
+    ) -> ReadResult<ViewPage<V>> {
+        let state = self.head.read_visible_state()?;
+        let mut page = list_views(&state.membership);
+        if ProtocolVersion::from_number(state.tip.version).has_heights_in_rank_cursors() {
+            page.next_cursor =
+                page.next_cursor.map(|id| encode_view_cursor(page.height, id as u32));
+        }
+        Ok(page)
     }
 }
 
@@ -113,6 +129,6 @@ fn build_page<V: MembershipView>(
     limit: usize,
 ) -> ViewPage<V> {
     let entries = views.by_ref().take(limit).collect();
-    let next_cursor = views.next().map(|view| view.get_id());
+    let next_cursor = views.next().map(|view| view.get_id().into());
     ViewPage { height: membership.get_height(), entries, next_cursor }
 }

@@ -124,10 +124,8 @@ async fn reports_each_wait_that_times_out() {
     assert_eq!(node.api.get_json::<StateResponse>("/v1/state").await.height, Height(2));
 }
 
-/// The cursor is an ID of 32 bits, which has no space for a height.
 #[tokio::test]
-#[should_panic(expected = "known issue: the second page is older than the first")]
-async fn known_issue_lagging_node_serves_the_cursor_of_a_validator() {
+async fn lagging_node_refuses_the_cursor_of_a_validator() {
     let (fixture, lagging_fixture) = (Fixture::new(), Fixture::new());
     let (mut node, lagging_node) = (fixture.start_node().await, lagging_fixture.start_node().await);
     node.commit_empty_blocks(2);
@@ -138,8 +136,11 @@ async fn known_issue_lagging_node_serves_the_cursor_of_a_validator() {
     let result = send_request::<ViewPage<ValidatorView>>(request).await;
     assert!(
         !result.is_ok_and(|next_page| next_page.height < page.height),
-        "known issue: the second page is older than the first"
+        "the second page is older than the first"
     );
+    let next_page: ViewPage<ValidatorView> =
+        node.api.get_json(&format!("{path}&cursor={}", page.next_cursor.unwrap())).await;
+    assert_eq!(next_page.entries[0].validator, ValidatorId(1));
 }
 
 #[tokio::test]

@@ -179,7 +179,7 @@ impl NodeClient {
     /// `GET /v1/validators`, `GET /v1/groups` or `GET /v1/dkgs`
     pub async fn get_view_page<V: MembershipView>(
         &self,
-        cursor: u32,
+        cursor: u64,
         limit: usize,
         options: ReadOptions,
     ) -> Result<ViewPage<V>, NodeError> {
@@ -192,7 +192,7 @@ impl NodeClient {
     pub async fn get_groups(
         &self,
         stage: GroupStage,
-        cursor: u32,
+        cursor: u64,
         limit: usize,
         options: ReadOptions,
     ) -> Result<ViewPage<GroupView>, NodeError> {
