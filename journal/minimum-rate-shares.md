@@ -14,5 +14,7 @@ the bucket by as much as it stays below the heaviest one. The total rate is unch
 common rate now follows only the waits that a new address would meet. An address that waits for its own turn gets a second rate,
 with the same rules, until 40 s after its last wait. Without that one, a single backend's retries would displace its own new
 transactions. `flood_limits_no_retries_of_others` and `retries_of_one_address_displace_none_of_its_new_transactions` show both.
+On real nodes of a busy machine, a second address retried 100 transactions every 100 ms beside the flood. Of its 150 requests, 125 got
+429 before the change and 17 after it, in one run each.
 
 **Rejected, without a trial.** With a bucket for each address, the retries of many players would have no common bound.

@@ -8,10 +8,13 @@ kept reading from the first, which could last four hours, until the limit of a m
 **Cause.** A read started a concurrent attempt only at a node that it had not tried. The total timeout ended that wait, until
 statements lost it.
 
-**Fix.** A read of pages also repeats a failed node beside the running ones, once in each hedge interval. The limit on a read's
-attempts stays, because two nodes that fail late would otherwise restart each other forever.
+**Fix.** A read of pages also repeats a failed node beside the running ones, once in each hedge interval. At first the limit on a
+read's attempts stayed, so the slow node held the read once the correct ones had failed that often. Attempts beyond the limit are now
+allowed, but only beside one within it, and they end with the last such one. Two nodes that fail late would otherwise restart each
+other forever.
 
-**Tests.** `read_of_pages_repeats_a_failed_node_beside_a_slow_one`, and its counterpart in `hedging.test.ts`.
+**Tests.** `read_of_pages_repeats_a_failed_node_beside_a_slow_one`, `read_of_pages_ends_although_two_nodes_fail_late`, and their
+counterparts in `hedging.test.ts`.
 
-**Cost.** A long statement asks failed nodes again. If the correct nodes fail until the attempts are used up, the slow one still
-holds the read until the caller ends it.
+**Cost.** A long statement asks failed nodes again. A faulty node can end its attempt just before a late correct one would
+succeed. The read then fails, as it would have without that node.

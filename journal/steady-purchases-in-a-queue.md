@@ -15,4 +15,5 @@ applied all purchases within 6.1 s each. A burst of 10,000 with 1,024 descriptor
 
 **Tests.** `web/sdk/test/load.test.ts` checks both bounds, and that an admission lets another call start.
 
-**Cost.** A client still executes at most 768 single calls a round, or 153 a second by default. `sendTransactions` has no bound.
+**Cost.** A client executed at most 768 single calls a round, or 153 a second by default, until [calls shared their
+requests](bursts-of-calls.md#shared-requests).

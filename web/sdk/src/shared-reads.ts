@@ -8,26 +8,30 @@ interface SharedRead<T> {
   callerCount: number;
 }
 
-/** The calls of `read` that are in progress, by height. */
-export class SharedReads<T> {
-  readonly #reads = new Map<number, SharedRead<T>>();
+/** The calls of `read` that are in progress, by the key of their argument. */
+export class SharedReads<T, Argument = number> {
+  readonly #reads = new Map<unknown, SharedRead<T>>();
 
-  constructor(private readonly read: (height: number, signal: AbortSignal) => Promise<T>) {}
+  constructor(
+    private readonly read: (argument: Argument, signal: AbortSignal) => Promise<T>,
+    private readonly getKey: (argument: Argument) => unknown = (argument) => argument,
+  ) {}
 
-  /** Starts the read of `height` unless it is in progress. It is aborted with its last caller. */
-  async joinRead(height: number, signal: AbortSignal | undefined): Promise<T> {
-    let read = this.#reads.get(height);
+  /** Starts the read of `argument` unless it is in progress. It is aborted with its last caller. */
+  async joinRead(argument: Argument, signal: AbortSignal | undefined): Promise<T> {
+    const key = this.getKey(argument);
+    let read = this.#reads.get(key);
     if (!read) {
       const controller = new AbortController();
-      read = { result: this.read(height, controller.signal), controller, callerCount: 0 };
-      this.#reads.set(height, read);
+      read = { result: this.read(argument, controller.signal), controller, callerCount: 0 };
+      this.#reads.set(key, read);
     }
     read.callerCount++;
     try {
       return await waitForResult(read.result, signal);
     } finally {
       if (--read.callerCount === 0) {
-        this.#reads.delete(height);
+        this.#reads.delete(key);
         read.controller.abort();
       }
     }

@@ -88,21 +88,21 @@ test('a read of pages outlasts the read timeout, and still starts beside a slow 
   expect(await runRead({ isPaged: true })).toMatchObject({ result: 1 });
 });
 
-test('a read of pages repeats a failed node beside a slow one, within the limit of attempts', async () => {
+test('a read of pages repeats a failed node every 10 s, for as long as a slow one runs', async () => {
   const { runRead } = simulateNodes([
     { ...NEAR, endMs: 600_000 },
     { ...NEAR, isFailure: true },
   ]);
   const { result, startTimesMs } = await runRead({ isPaged: true });
   expect(result).toBe(0);
-  expect(startTimesMs.map((timeMs) => Math.floor(timeMs / 10_000))).toEqual([0, 1, 2, 3, 4, 5]);
+  const intervalIndices = startTimesMs.map((timeMs) => Math.floor(timeMs / 10_000));
+  expect(intervalIndices.slice(0, 6)).toEqual([0, 1, 2, 3, 4, 5]);
+  expect(new Set(intervalIndices).size).toBe(startTimesMs.length);
+  expect(startTimesMs.at(-1)).toBeGreaterThan(300_000);
 });
 
-test.fails('known_issue_slow_node_holds_a_read_of_pages_after_the_last_attempt', async () => {
-  const { runRead } = simulateNodes([
-    { ...NEAR, endMs: 600_000 },
-    { ...NEAR, isFailure: true },
-  ]);
-  const { startTimesMs } = await runRead({ isPaged: true });
-  expect(startTimesMs.at(-1)).toBeGreaterThan(300_000);
+test('a read of pages ends although two nodes fail late', async () => {
+  const model = { ...NEAR, endMs: 300_000, isFailure: true };
+  const { result } = await simulateNodes([model, model]).runRead({ isPaged: true });
+  expect(result).toMatchObject({ code: 'exhausted' });
 });

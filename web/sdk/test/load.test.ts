@@ -1,7 +1,8 @@
 /** Bursts of calls and long reads, against mocks. */
 
 import { hexToBytes } from '@noble/hashes/utils.js';
-import { expect, test, vi } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
+import { fetchRecords } from '../src/calls/named-records.js';
 import { Reader } from '../src/calls/reader.js';
 import { Sender } from '../src/calls/sender.js';
 import type { ChainView } from '../src/chain-view.js';
@@ -68,39 +69,31 @@ test('a queued call fixes its expiry when its precheck starts', async () => {
   expect(Math.max(...expiries) - Math.min(...expiries)).toBeGreaterThan(128);
 });
 
-test.each([
-  { maxCount: 128, isAdmitted: false },
-  { maxCount: 768, isAdmitted: true },
-])(
-  'a call beyond $maxCount unfinished ones builds its transaction once one of them ends',
-  async ({ maxCount, isAdmitted }) => {
-    const { reader, state } = createReader();
-    const sender = new Sender(reader);
-    const endSends: (() => void)[] = [];
-    const send = vi
-      .spyOn(sender, 'sendTransaction')
-      .mockImplementation((transaction, _, onAdmission) => {
-        if (isAdmitted) onAdmission?.();
-        return new Promise((resolve) => endSends.push(() => resolve({ transaction } as never)));
-      });
-    const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
-    const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
-    const calls = Array.from({ length: maxCount + 1 }, () =>
-      sender.executeSteps(steps, { precheck: false }),
-    );
-    const waitForSends = (count: number) =>
-      vi.waitFor(() => expect(send).toHaveBeenCalledTimes(count), { timeout: 100_000 });
-    await waitForSends(maxCount);
-    state.certificate.statement.height += 7;
-    endSends[0]?.();
-    await waitForSends(maxCount + 1);
-    for (const endSend of endSends) endSend();
-    const expiries = (await Promise.all(calls)).map(({ transaction }) => transaction.body.expiry);
-    expect(Math.max(...expiries) - Math.min(...expiries)).toBe(7);
-  },
-);
+test('a call beyond 128 that no node has admitted builds its transaction once one of them ends', async () => {
+  const maxCount = 128;
+  const { reader, state } = createReader();
+  const sender = new Sender(reader);
+  const endSends: (() => void)[] = [];
+  const send = vi.spyOn(sender, 'sendTransaction').mockImplementation((transaction) => {
+    return new Promise((resolve) => endSends.push(() => resolve({ transaction } as never)));
+  });
+  const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
+  const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
+  const calls = Array.from({ length: maxCount + 1 }, () =>
+    sender.executeSteps(steps, { precheck: false }),
+  );
+  const waitForSends = (count: number) =>
+    vi.waitFor(() => expect(send).toHaveBeenCalledTimes(count), { timeout: 100_000 });
+  await waitForSends(maxCount);
+  state.certificate.statement.height += 7;
+  endSends[0]?.();
+  await waitForSends(maxCount + 1);
+  for (const endSend of endSends) endSend();
+  const expiries = (await Promise.all(calls)).map(({ transaction }) => transaction.body.expiry);
+  expect(Math.max(...expiries) - Math.min(...expiries)).toBe(7);
+});
 
-test.fails('known_issue_client_executes_at_most_768_single_calls_in_a_round', async () => {
+test('a client executes 1,000 single calls in a round', async () => {
   const sender = new Sender(createReader().reader);
   let endRound = () => {};
   const round = new Promise<void>((resolve) => (endRound = resolve));
@@ -122,6 +115,40 @@ test.fails('known_issue_client_executes_at_most_768_single_calls_in_a_round', as
   expect(sendCount).toBe(1000);
 });
 
+test('a new call waits while 512 sent ones have outlasted a round', async () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const sender = new Sender(createReader().reader);
+  const endSends: (() => void)[] = [];
+  vi.spyOn(sender, 'sendTransaction').mockImplementation((transaction, _, onAdmission) => {
+    onAdmission?.();
+    return new Promise((resolve) => endSends.push(() => resolve({ transaction } as never)));
+  });
+  const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
+  const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
+  const startCalls = async (length: number) => {
+    for (let index = 0; index < length; index++)
+      void sender.executeSteps(steps, { precheck: false });
+    await vi.advanceTimersByTimeAsync(60_000);
+    return endSends.length;
+  };
+  expect([await startCalls(511), await startCalls(1), await startCalls(1)]).toEqual([
+    511, 512, 512,
+  ]);
+  endSends[0]?.();
+  expect(await startCalls(0)).toBe(513);
+});
+
+test('concurrent prechecks share the reads of a record until the height rises', async () => {
+  const { reader, readWithFailover } = createReader();
+  const signers = [1, 2].map((id) => ({ type: 'account', id }) as const);
+  const fetchSigners = () => fetchRecords(reader, { signers, steps: [], preconditions: [] }, {});
+  const reads = [fetchSigners(), fetchSigners()];
+  Object.assign(reader.view, { highestHeight: 1 });
+  await Promise.all([...reads, fetchSigners()]);
+  expect(readWithFailover).toHaveBeenCalledTimes(4);
+});
+
 test('a call that awaits its outcome after an admission delays no further call', async () => {
   const { reader, state } = createReader();
   const controllers = Array.from({ length: 385 }, () => new AbortController());
@@ -131,7 +158,10 @@ test('a call that awaits its outcome after an admission delays no further call',
     // No poll has an answer.
     if (!transactions) await waitUntil(Infinity, options?.signal ?? undefined);
     for (const transaction of transactions ?? []) submissions.add(transaction);
-    return Response.json({ height: 1_000_000, results: [{ status: 'pending' }] });
+    return Response.json({
+      height: 1_000_000,
+      results: transactions?.map(() => ({ status: 'pending' })),
+    });
   });
   const endpoints = new Endpoints({ endpoints: ['http://node.invalid'] });
   vi.spyOn(endpoints, 'readWithFailover').mockResolvedValue(state);
@@ -147,6 +177,47 @@ test('a call that awaits its outcome after an admission delays no further call',
     for (const controller of controllers) controller.abort();
     await Promise.allSettled(calls);
     fetchMock.mockRestore();
+  }
+});
+
+test('concurrent sends share their requests, and each ends at its own timeout or abort', async () => {
+  const { reader } = createReader();
+  const requests: string[][] = [];
+  const fetchMock = vi.spyOn(globalThis, 'fetch').mockImplementation(async (_, options) => {
+    const { transactions } = JSON.parse(options?.body as string) as { transactions?: string[] };
+    if (!transactions) await waitUntil(Infinity, options?.signal ?? undefined);
+    requests.push(transactions ?? []);
+    const results = transactions?.map(() => ({ status: 'pending' }));
+    return Response.json({ height: 1_000_000, results });
+  });
+  const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
+  const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
+  const transactions = await Promise.all(
+    Array.from({ length: 300 }, () => new Sender(reader).signSteps(steps, {})),
+  );
+  const endpoints = new Endpoints({ endpoints: ['http://node.invalid'] });
+  const sender = new Sender(new Reader(reader.view, endpoints));
+  const controllers = transactions.map(() => new AbortController());
+  const endedIndices: number[] = [];
+  const sends = transactions.map(async (transaction, index) => {
+    const options = {
+      timeoutMs: index === 20 ? 500 : Infinity,
+      signal: controllers[index]?.signal,
+    };
+    const result = await sender.sendTransaction(transaction, options);
+    expect(result).toMatchObject({ transaction, status: 'unknown' });
+    endedIndices.push(index);
+  });
+  try {
+    // This send has opened the first shared chunk, which has not started.
+    controllers[4]?.abort();
+    await vi.waitFor(() => expect(requests.flat()).toHaveLength(299), { timeout: 100_000 });
+    expect(requests).toHaveLength(4 + 3);
+    await sends[20];
+    expect(endedIndices).toEqual([4, 20]);
+  } finally {
+    for (const controller of controllers) controller.abort();
+    await Promise.all(sends).finally(() => fetchMock.mockRestore());
   }
 });
 

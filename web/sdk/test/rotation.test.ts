@@ -51,6 +51,20 @@ test('verifies an early draw, beacon, header and receipt with only a current che
   expect(await newClient.getReceipt(id, transaction.body)).toMatchObject({ height, fee });
 });
 
+test('concurrent reads of a new client share one key path', async () => {
+  const checkpoint = await client.exportCheckpoint();
+  let [runningCount, maxRunningCount] = [0, 0];
+  const endpoint = await startProxy(nodeUrl, /key-path/, async ({ forward }) => {
+    maxRunningCount = Math.max(maxRunningCount, ++runningCount);
+    // The delay lets every read receive its state first.
+    await new Promise((resolve) => setTimeout(resolve, 200));
+    return forward().finally(() => runningCount--);
+  });
+  const newClient = await connectWithRoot({ checkpoint, endpoints: [endpoint] });
+  await Promise.all(Array.from({ length: 20 }, () => newClient.getAccount(seller.account)));
+  expect(maxRunningCount).toBe(1);
+});
+
 test('calls an old proof not anchored, until a node or a checkpoint anchors it', async () => {
   const checkpoint = await client.exportCheckpoint();
   const { winners } = earlyDraw;

@@ -14,6 +14,7 @@ use crate::height_cache::HeightCache;
 use crate::height_store::{HeightStore, StoredHeight};
 use crate::own_listings::OwnListings;
 use crate::pacing::Pacing;
+use crate::send_queue::SendQueue;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, KnownTables, NodeClient, NodeError, Quote,
     VerificationError, VerifiedBeacon, VerifiedState, Verifier,
@@ -50,6 +51,8 @@ pub struct Client {
     pub(crate) verifier: Arc<Verifier>,
     pub(crate) checkpoint_store: Option<Arc<CheckpointStore>>,
     pub(crate) pacing: Arc<Pacing>,
+    /// Belongs to `endpoints`, to which its chunks go.
+    pub(crate) send_queue: Arc<SendQueue>,
     pub(crate) highest_state: Arc<Mutex<Option<VerifiedState>>>,
     /// One call locks it for writing while it reads the state for a quote, and concurrent ones wait.
     quote_read_lock: Arc<tokio::sync::RwLock<()>>,
@@ -104,6 +107,7 @@ impl Client {
                 verifier: Arc::new(verifier),
                 checkpoint_store,
                 pacing,
+                send_queue: Arc::default(),
                 highest_state: Arc::default(),
                 quote_read_lock: Arc::default(),
                 signing_mutex: Arc::default(),
@@ -127,6 +131,7 @@ impl Client {
         Self {
             endpoints: Arc::new(self.endpoints.reset_connections()),
             pacing: Arc::new(Pacing::new(&self.get_genesis().parameters)),
+            send_queue: Arc::default(),
             ..self
         }
     }
@@ -134,7 +139,8 @@ impl Client {
     /// Returns a client of other `endpoints`, which shares what is verified about the chain.
     pub fn with_endpoints(self, endpoints: Vec<String>) -> Result<Self, ClientError> {
         let config = ClientConfig { endpoints, ..ClientConfig::clone(&self.config) };
-        Ok(Self { endpoints: Arc::new(Endpoints::new(&config)?), config: config.into(), ..self })
+        let endpoints = Arc::new(Endpoints::new(&config)?);
+        Ok(Self { endpoints, config: config.into(), send_queue: Arc::default(), ..self })
     }
 
     /// Returns the pinned chain ID.

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use dervanta_types::Height;
+use dervanta_ledger::Records;
 use dervanta_types::api::ErrorCode;
+use dervanta_types::{Height, RecordId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -14,7 +15,9 @@ use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::pacing::{FULL_WIDTH, wait_until};
+use crate::read_permits::ReadPermits;
 use crate::region_probe::{Probe, RegionIndices, group_by_region, probe_regions};
+use crate::shared_reads::SharedReads;
 use crate::{ClientConfig, ClientError, NodeClient, NodeError};
 
 /// Time for which an endpoint is avoided after a failure. It doubles with each further one.
@@ -67,6 +70,8 @@ struct Health {
 struct ReadAttempt {
     endpoint_index: usize,
     start_time: Instant,
+    /// Whether it exceeds the read's attempts, and so runs only beside one that does not.
+    is_extra: bool,
 }
 
 /// The configured nodes, which share one connection pool.
@@ -85,6 +90,9 @@ pub(crate) struct Endpoints {
     /// Concurrent calls share one probe.
     probe: tokio::sync::Mutex<Option<Probe>>,
     read_timeout: Duration,
+    read_permits: ReadPermits,
+    /// The reads of prechecks, by their record, `min_height` and `allow_stale`.
+    pub record_reads: SharedReads<(RecordId, Height, bool), Records>,
 }
 
 impl Endpoints {
@@ -133,6 +141,8 @@ impl Endpoints {
             templates,
             pool,
             read_timeout,
+            read_permits: ReadPermits::default(),
+            record_reads: SharedReads::default(),
         }
     }
 
@@ -263,6 +273,14 @@ impl Endpoints {
         read: impl Fn(&'a NodeClient) -> F,
     ) -> Result<T, ClientError> {
         self.read_in_rotation(self.start_read_rotation().await, self.read_timeout, read).await
+    }
+
+    /// Performs [`Self::read_with_failover`] once few such reads run. `read` must not call it again.
+    pub async fn read_in_turn<'a, T, F: Future<Output = Result<T, NodeError>>>(
+        &'a self,
+        read: impl Fn(&'a NodeClient) -> F,
+    ) -> Result<T, ClientError> {
+        self.read_permits.run_read(self.read_timeout, self.read_with_failover(read)).await
     }
 
     /// Performs [`Self::read_with_failover`] with `read_timeout` instead of the configured one.
@@ -434,16 +452,21 @@ impl Endpoints {
             let (mut running_attempts, mut results) = (Vec::new(), FuturesUnordered::new());
             loop {
                 let mut hedge_time = Instant::now() + HEDGE_DELAY;
-                if rotation.has_read_attempts()
-                    && missing_count < MAX_CONFIRMATION_COUNT
-                    && (running_attempts.is_empty()
-                        || rotation.can_hedge(&running_attempts, read_timeout))
+                let is_extra =
+                    !rotation.has_read_attempts() || missing_count >= MAX_CONFIRMATION_COUNT;
+                // Two nodes that fail late would otherwise restart each other forever.
+                if is_extra && running_attempts.iter().all(|attempt: &ReadAttempt| attempt.is_extra)
+                {
+                    return None;
+                }
+                if running_attempts.is_empty()
+                    || rotation.can_hedge(&running_attempts, read_timeout, is_extra)
                 {
                     let busy_indices = Vec::from_iter(
                         running_attempts.iter().map(|attempt| attempt.endpoint_index),
                     );
                     let (endpoint_index, start_time) = rotation.schedule_attempt(&busy_indices);
-                    running_attempts.push(ReadAttempt { endpoint_index, start_time });
+                    running_attempts.push(ReadAttempt { endpoint_index, start_time, is_extra });
                     results.push(run_attempt(endpoint_index, start_time));
                     request_count += 1;
                     hedge_time = start_time + HEDGE_DELAY;
@@ -586,7 +609,12 @@ impl Rotation<'_> {
     }
 
     /// Returns whether a read may start an attempt in addition to `running_attempts`.
-    fn can_hedge(&self, running_attempts: &[ReadAttempt], read_timeout: Duration) -> bool {
+    fn can_hedge(
+        &self,
+        running_attempts: &[ReadAttempt],
+        read_timeout: Duration,
+        is_extra: bool,
+    ) -> bool {
         let is_overdue = |attempt: &ReadAttempt| {
             attempt.start_time.elapsed() >= read_timeout / SLOW_ATTEMPT_COUNT
                 || self.is_hedged && self.endpoints.is_unresponsive(attempt)
@@ -598,7 +626,7 @@ impl Rotation<'_> {
                 && self.count_eligible_endpoints() > running_attempts.len()
         };
         running_attempts.len() < MAX_CONCURRENT_ATTEMPT_COUNT
-            && (self.is_tried.contains(&false) || can_repeat_endpoint())
+            && (!is_extra && self.is_tried.contains(&false) || can_repeat_endpoint())
             && running_attempts.iter().all(is_overdue)
     }
 
@@ -729,12 +757,26 @@ mod tests {
             }
             *attempt_count.lock() += 1;
             match *attempt_count.lock() {
-                1 | 2 => Err(NodeError::Transport("set by the test".into())),
+                1..=20 => Err(NodeError::Transport("set by the test".into())),
                 _ => Ok(()),
             }
         };
         let result = endpoints.read_pages_from_index(config.read_timeout, read);
         assert_eq!(timeout(100 * config.read_timeout, result).await, Ok(Ok(())));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn read_of_pages_ends_although_two_nodes_fail_late() {
+        let urls = vec!["http://node.invalid/a".into(), "http://node.invalid/b".into()];
+        let config = ClientConfig::new(urls, ChainId([0; 32]));
+        let endpoints = Endpoints::new(&config).unwrap();
+        let read = async |_: &NodeClient| {
+            tokio::time::sleep(10 * config.read_timeout).await;
+            Err::<(), _>(NodeError::Transport("set by the test".into()))
+        };
+        let result = endpoints.read_pages_from_index(config.read_timeout, read);
+        let result = timeout(100 * config.read_timeout, result).await;
+        assert!(matches!(result, Ok(Err(ClientError::Exhausted { .. }))), "{result:?}");
     }
 
     #[tokio::test]

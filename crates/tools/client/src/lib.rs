@@ -52,8 +52,12 @@ mod past_accounts;
 mod precheck;
 mod previous_chain;
 mod read;
+mod read_permits;
 mod region_probe;
 mod send;
+mod send_event;
+mod send_queue;
+mod shared_reads;
 mod signer;
 mod signing_log;
 mod statement;
@@ -99,7 +103,8 @@ pub use node::{Exchange, NodeClient, Observer};
 pub use ordered_sender::ChannelPosition;
 pub use own_listings::iter_listed_items;
 pub use previous_chain::PreviousChainClient;
-pub use send::{SendEvent, SendOptions, SendOutcome};
+pub use send::SendOptions;
+pub use send_event::{SendEvent, SendOutcome};
 pub use signer::{Quote, Signer, SigningError, list_missing_signers};
 pub use signing_log::{
     SigningLog, compute_request_hash, create_state_directory, get_state_directory,

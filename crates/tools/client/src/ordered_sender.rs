@@ -13,7 +13,7 @@ use dervanta_types::*;
 use tokio::time::{Instant, sleep};
 
 use crate::read::is_transient;
-use crate::send::MAX_CHUNK_BYTES;
+use crate::send::{Chunking, MAX_CHUNK_BYTES};
 use crate::signing_log::{NumberRecord, NumberStatus};
 use crate::{
     Client, ClientError, Execution, SendEvent, SendOptions, SendOutcome, Signer, TransactionBuilder,
@@ -353,7 +353,9 @@ impl OrderedSender<'_> {
             }
         };
         let options = SendOptions { timeout: config.send_timeout, first_endpoint_index: None };
-        self.client.send_chunks(&transactions, options, transactions.len(), on_event).await;
+        self.client
+            .send_chunks(&transactions, options, Chunking::Exclusive(transactions.len()), on_event)
+            .await;
         let create_execution =
             |(transaction, (outcome, last_refusal)): (Transaction, _)| Execution {
                 id: transaction.body.compute_id(&config.chain_id),

@@ -263,7 +263,7 @@ impl Client {
                 _ => error,
             })
         };
-        self.endpoints.read_with_failover(look_up).await?
+        self.endpoints.read_in_turn(look_up).await?
     }
 
     /// Returns the verified leaf that holds `index`, or `None` if the response has no proof.

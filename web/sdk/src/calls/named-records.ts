@@ -42,7 +42,7 @@ export async function fetchRecords(
     const table = TABLE_BY_KIND[kind] as Table<unknown> | MarketTable<unknown>;
     const { record } = await (kind === 'table' && hasMinStock
       ? reader.findPlayableTable(id, options)
-      : reader.findRecord(table, id, options));
+      : reader.findRecord(table, id, options, true));
     if (record) (records[kind] as Map<number, unknown>).set(id, structuredClone(record));
   }
   await Promise.all(listNamedIds(parts).map(fetchRecord));

@@ -34,6 +34,11 @@ export class Reader {
   readonly #knownTables = new KnownTables();
   /** By the highest height at their start. */
   readonly #contextReads = new SharedReads((_, signal) => this.getState({ signal }));
+  readonly #recordReads = new SharedReads(
+    ([table, id]: [Table<unknown> | MarketTable<unknown>, number], signal) =>
+      this.findRecord(table, id, { signal }),
+    ([table, id]) => `${table.kind} ${table.getPath(id)} ${this.view.highestHeight}`,
+  );
 
   constructor(
     readonly view: ChainView,
@@ -122,11 +127,20 @@ export class Reader {
     };
   }
 
+  /**
+   * With `isShared`, it joins a running read that started at the current highest height. The caller
+   * must then not change the result.
+   */
   async findRecord<R>(
     table: Table<R> | MarketTable<R>,
     id: number,
     { signal }: CallOptions,
+    isShared = false,
   ): Promise<RecordLookup<R>> {
+    if (isShared) {
+      const lookup = await this.#recordReads.joinRead([table, id], signal);
+      return lookup as RecordLookup<R>;
+    }
     if ('rootKind' in table) {
       checkArgument('id', table.idCodec, id);
       const lookup = await this.readWithFailover(

@@ -4,6 +4,7 @@ import { ClientError, FormatError, RefusalError } from '../errors.js';
 import type { Transaction, TransactionBody } from '../schema/transaction.js';
 import { Semaphore } from '../semaphore.js';
 import { Pacing } from '../send/pacing.js';
+import { SendQueue } from '../send/queue.js';
 import { type SendOptions, type SendResult, sendTransactions } from '../send/send.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import { type BodyOptions, createBody, OFFLINE_CONTEXT } from '../transaction/body.js';
@@ -69,10 +70,10 @@ const EXECUTE_OPTION_KEYS = { ...SIGN_OPTION_KEYS, timeoutMs: true, precheck: tr
 
 /** In an overload, thousands of reads at once would all time out. */
 const MAX_CONCURRENT_PRECHECK_COUNT = 128;
-/** Calls that build a transaction or await its admission. Each needs its own connections. */
+/** Calls that build a transaction or await its admission. Each has its own reads. */
 const MAX_CONCURRENT_SUBMISSION_COUNT = 128;
-/** Also the calls that await their outcome, for a round. With more, a burst starves its polls. */
-const MAX_CONCURRENT_EXECUTION_COUNT = 768;
+/** While this many sent calls have outlasted a round, new ones wait, or they would starve the polls. */
+const MAX_OVERDUE_CALL_COUNT = 512;
 const MAX_REFUSED_SENDER_COUNT = 4096;
 /** A transaction is built on a known state only if its validity is this multiple of the state's age. */
 const MIN_VALIDITY_TO_AGE_RATIO = 4;
@@ -82,7 +83,8 @@ export class Sender {
   /** A call takes one before it fixes its expiry, so that a queue does not consume its validity. */
   readonly #buildPermits = new Semaphore(MAX_CONCURRENT_PRECHECK_COUNT);
   readonly #submissionPermits = new Semaphore(MAX_CONCURRENT_SUBMISSION_COUNT);
-  readonly #executionPermits = new Semaphore(MAX_CONCURRENT_EXECUTION_COUNT);
+  readonly #overduePermits = new Semaphore(MAX_OVERDUE_CALL_COUNT);
+  readonly #sendQueue = new SendQueue();
   readonly #pacing: Pacing;
   /** The senders of which a transaction has expired after a refusal, and none has passed a check since. */
   readonly #refusedSenders = new Set<number>();
@@ -143,7 +145,7 @@ export class Sender {
       { view, endpoints, pacing: this.#pacing, onAdmission },
       transactions,
       options,
-      maxChunkLength,
+      maxChunkLength ?? this.#sendQueue,
     );
     for (const result of results) {
       if (result.status !== 'expired' || !result.cause) continue;
@@ -165,7 +167,6 @@ export class Sender {
   async executeSteps(steps: readonly GroupStep[], options: ExecuteOptions): Promise<SendResult> {
     options = copyOptions(options, EXECUTE_OPTION_KEYS);
     let error = undefined as PredictedFailure | undefined;
-    let releaseExecution = undefined as (() => void) | undefined;
     let releaseSubmission = undefined as (() => void) | undefined;
     try {
       const transaction = await this.#createTransaction(
@@ -175,23 +176,37 @@ export class Sender {
           error = await this.findPersistentFailure(body, parties, options);
         },
         async () => {
-          releaseExecution ??= await this.#executionPermits.acquirePermit(options.signal);
           releaseSubmission ??= await this.#submissionPermits.acquirePermit(options.signal);
+          (await this.#overduePermits.acquirePermit(options.signal))();
         },
       );
       const signedChainId = this.reader.view.keys.chainId;
       if (!error) {
-        return await this.sendTransaction(
-          transaction,
-          { ...options, signedChainId },
-          releaseSubmission,
+        return await this.#countIfOverdue(
+          this.sendTransaction(transaction, { ...options, signedChainId }, releaseSubmission),
         );
       }
       const id = computeTransactionId(signedChainId, transaction.body);
       return { id, chainId: signedChainId, transaction, status: 'refused', error };
     } finally {
       releaseSubmission?.();
-      releaseExecution?.();
+    }
+  }
+
+  /** Returns the result of `send`, which holds an overdue permit from its first pending timeout. */
+  async #countIfOverdue(send: Promise<SendResult>): Promise<SendResult> {
+    const [overdueTimeMs, end] = [
+      performance.now() + this.#pacing.getPendingTimeoutMs(0),
+      new AbortController(),
+    ];
+    const acquisition = waitUntil(overdueTimeMs, end.signal)
+      .then(() => this.#overduePermits.acquirePermit(end.signal))
+      .catch(() => undefined);
+    try {
+      return await send;
+    } finally {
+      end.abort();
+      (await acquisition)?.();
     }
   }
 

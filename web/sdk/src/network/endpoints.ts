@@ -199,22 +199,21 @@ export class Endpoints {
     );
     try {
       for (;;) {
-        // Without a total timeout, one slow node could otherwise exclude all that have failed once.
-        const hasHedgeNode =
-          rotation.hasUntriedNodes ||
-          (isPaged && rotation.canRepeatNode(attempts.busyNodes, timeoutMs / SLOW_ATTEMPT_COUNT));
-        if (
-          rotation.hasNodes &&
-          rotation.attemptCount < maxAttemptCount &&
-          missingCount < MAX_CONFIRMATION_COUNT &&
-          (attempts.isEmpty || (attempts.canHedge && hasHedgeNode))
-        ) {
-          attempts.startAttempt(rotation.scheduleAttempt(attempts.busyNodes));
-        }
-        if (attempts.isEmpty) {
+        const isExtra =
+          !rotation.hasNodes ||
+          rotation.attemptCount >= maxAttemptCount ||
+          missingCount >= MAX_CONFIRMATION_COUNT;
+        // Two nodes that fail late would otherwise restart each other forever.
+        if (isExtra && !attempts.hasRegularAttempt) {
           if (missingCount === 0 && rotation.restoreNodes()) continue;
           break;
         }
+        // Without a total timeout, one slow node could otherwise exclude all that have failed.
+        const hasHedgeNode =
+          (!isExtra && rotation.hasUntriedNodes) ||
+          (isPaged && rotation.canRepeatNode(attempts.busyNodes, timeoutMs / SLOW_ATTEMPT_COUNT));
+        if (attempts.isEmpty || (attempts.canHedge && hasHedgeNode))
+          attempts.startAttempt(rotation.scheduleAttempt(attempts.busyNodes), isExtra);
         const attempt = await attempts.waitForCompletion();
         if (!attempt) continue;
         const { node } = attempt;

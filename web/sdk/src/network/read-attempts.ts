@@ -12,6 +12,8 @@ interface ReadAttempt<Node, T> {
   node: Node;
   startTimeMs: number;
   result: Promise<T>;
+  /** Whether it exceeds the read's attempts, and so runs only beside one that does not. */
+  isExtra: boolean;
 }
 
 export class ReadAttempts<Node extends NodeClient, T> {
@@ -29,6 +31,10 @@ export class ReadAttempts<Node extends NodeClient, T> {
     return this.#attempts.length === 0;
   }
 
+  get hasRegularAttempt(): boolean {
+    return this.#attempts.some(({ isExtra }) => !isExtra);
+  }
+
   get busyNodes(): Node[] {
     return this.#attempts.map(({ node }) => node);
   }
@@ -41,9 +47,9 @@ export class ReadAttempts<Node extends NodeClient, T> {
     return this.#attempts.length < MAX_CONCURRENT_ATTEMPT_COUNT && this.#attempts.every(isOverdue);
   }
 
-  startAttempt({ node, startTimeMs }: { node: Node; startTimeMs: number }): void {
+  startAttempt({ node, startTimeMs }: { node: Node; startTimeMs: number }, isExtra: boolean): void {
     const result = waitUntil(startTimeMs, this.signal).then(() => this.read(node));
-    this.#attempts.push({ node, startTimeMs, result });
+    this.#attempts.push({ node, startTimeMs, result, isExtra });
   }
 
   /** Removes and returns an attempt whose `result` has settled, or `undefined` once it may be time for another. */

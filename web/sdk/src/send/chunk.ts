@@ -52,8 +52,15 @@ export class Chunk implements AttemptOwner {
     this.#redundancyBudget = Math.min(INITIAL_REDUNDANCY_BUDGET, endpoints.nodes.length);
   }
 
-  /** Returns once each entry has an outcome, `timeoutMs` elapses or `signal` aborts. */
-  async resolveEntries(timeoutMs: number, signal?: AbortSignal): Promise<void> {
+  /**
+   * Returns once each entry has an outcome, `timeoutMs` elapses or `signal` aborts. It calls
+   * `onProgress` whenever an entry may have got an outcome.
+   */
+  async resolveEntries(
+    timeoutMs: number,
+    signal?: AbortSignal,
+    onProgress?: () => void,
+  ): Promise<void> {
     const [deadline, { hedgeDelayMs }] = [new Deadline(timeoutMs, signal), this.context.pacing];
     deadline.signal.addEventListener('abort', () => this.#wakeLoop?.());
     try {
@@ -78,6 +85,7 @@ export class Chunk implements AttemptOwner {
         clearTimeout(timer);
         if (this.#failure) throw this.#failure.error;
         this.#cancelObsoleteAttempts();
+        onProgress?.();
       }
     } finally {
       deadline.release();

@@ -65,6 +65,8 @@ export class Entry {
   readonly expiry: number;
   readonly bytes: Hex;
   outcome: SendOutcome;
+  /** Whether its send has ended, so that a shared chunk makes no further request for it. */
+  isAbandoned = false;
   /** Whether a node has claimed to hold the transaction. */
   isAccepted = false;
   /** Number of nodes that accepted it from an attempt that then ended without a poll. */
@@ -97,7 +99,7 @@ export class Entry {
   }
 
   get isResolved(): boolean {
-    return this.outcome.status !== 'unknown';
+    return this.outcome.status !== 'unknown' || this.isAbandoned;
   }
 
   /** Whether more answers have reported an overload than faulty nodes are likely to give. */

@@ -12,9 +12,8 @@ import { recordSentListings } from '../transaction/own-listings.js';
 import type { SendContext } from './attempt.js';
 import { Chunk } from './chunk.js';
 import { Entry, type SendOutcome } from './entry.js';
+import { MAX_CHUNK_LENGTH, type SendQueue } from './queue.js';
 
-/** Maximum number of transactions in one request. At 4 KiB each, their hex takes 1 MiB. */
-const MAX_CHUNK_LENGTH = 128;
 export const DEFAULT_TIMEOUT_MS = 60_000;
 
 /** A transaction with its ID and its outcome on the chain `chainId`. */
@@ -30,13 +29,13 @@ export interface SendOptions {
 
 /**
  * Sends `transactions` until each has an outcome, and returns the results in the same order.
- * Each `maxChunkLength` of them reach a node in one request.
+ * `chunking` is the number that reach a node in one request, or the queue for less than a chunk.
  */
 export async function sendTransactions(
   context: SendContext,
   transactions: readonly Transaction[],
   { timeoutMs = DEFAULT_TIMEOUT_MS, signal }: SendOptions,
-  maxChunkLength = MAX_CHUNK_LENGTH,
+  chunking: number | SendQueue = MAX_CHUNK_LENGTH,
 ): Promise<SendResult[]> {
   checkDuration('timeoutMs', timeoutMs);
   const { chainId } = context.view.keys;
@@ -44,9 +43,14 @@ export async function sendTransactions(
   for (const entry of entries)
     if (!entry.isResolved) recordSentListings(chainId, entry.transaction.body);
   const sends: Promise<void>[] = [];
-  for (let index = 0; index < entries.length; index += maxChunkLength) {
-    const chunk = new Chunk(context, entries.slice(index, index + maxChunkLength));
-    sends.push(chunk.resolveEntries(timeoutMs, signal));
+  const chunkLength = typeof chunking === 'number' ? chunking : MAX_CHUNK_LENGTH;
+  for (let index = 0; index < entries.length; index += chunkLength) {
+    const chunkEntries = entries.slice(index, index + chunkLength);
+    sends.push(
+      typeof chunking !== 'number' && entries.length < chunkLength
+        ? chunking.resolveEntries(context, chunkEntries, timeoutMs, signal)
+        : new Chunk(context, chunkEntries).resolveEntries(timeoutMs, signal),
+    );
   }
   await Promise.all(sends);
   return entries.map(({ id, transaction, outcome }) => ({ id, chainId, transaction, ...outcome }));

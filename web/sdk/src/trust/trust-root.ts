@@ -6,6 +6,7 @@ import type { CertifiedState } from '../schema/chain.js';
 import type { Hex } from '../schema/codec.js';
 import type { Genesis } from '../schema/genesis.js';
 import { KEY_PATH, type KeyPath } from '../schema/key-path.js';
+import { waitForResult } from '../timing.js';
 import {
   type Checkpoint,
   convertCheckpointOption,
@@ -47,6 +48,8 @@ export class TrustRoot {
   /** Whether `#keys` start at the stored checkpoint, and have verified no state yet. */
   #isStoredRootUnconfirmed = false;
   #storedTimestampMs = 0;
+  /** The running read of key paths at each node. A faulty node thus delays no read at another. */
+  readonly #pathReads = new Map<NodeClient, Promise<unknown>>();
 
   constructor(
     readonly chainId: Hex,
@@ -99,7 +102,7 @@ export class TrustRoot {
     if (this.isExpired(Date.now())) await this.selectRoot(signal);
     const keys = this.#keys;
     try {
-      await this.#fetchSigner(keys, node, state, signal);
+      if (!keys.findSigner(state, Date.now())) await this.#obtainSigner(keys, node, state, signal);
       keys.verifyState(state, Date.now());
     } catch (error) {
       // A test network that starts again from genesis does not have the stored checkpoint. Every
@@ -110,6 +113,24 @@ export class TrustRoot {
     }
     this.#isStoredRootUnconfirmed = false;
     void this.#renewStoredCheckpoint();
+  }
+
+  /** Performs {@link #fetchSigner} after the running read at `node`, which usually makes it needless. */
+  async #obtainSigner(
+    keys: TrustedKeys,
+    node: NodeClient,
+    state: CertifiedState,
+    signal: AbortSignal,
+  ): Promise<void> {
+    const runningRead = this.#pathReads.get(node);
+    if (runningRead) await waitForResult(runningRead, signal);
+    const read = this.#fetchSigner(keys, node, state, signal);
+    if (!runningRead)
+      this.#pathReads.set(
+        node,
+        Promise.allSettled([read]).then(() => this.#pathReads.delete(node)),
+      );
+    await read;
   }
 
   /**

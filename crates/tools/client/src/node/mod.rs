@@ -74,6 +74,8 @@ pub struct NodeClient {
     last_response_time: Arc<Mutex<Option<Instant>>>,
     /// The highest height that the endpoint has served.
     highest_height: Arc<AtomicU64>,
+    /// One call locks it for writing while it reads key paths from the node, and concurrent ones wait.
+    pub(crate) key_path_lock: Arc<tokio::sync::RwLock<()>>,
 }
 
 struct Response {
@@ -120,6 +122,7 @@ impl NodeClient {
             observer: None,
             last_response_time: Arc::default(),
             highest_height: Arc::default(),
+            key_path_lock: Arc::default(),
         }
     }
 
@@ -129,6 +132,7 @@ impl NodeClient {
             url: EndpointUrl::parse_text(endpoint).map(Arc::new),
             last_response_time: Arc::default(),
             highest_height: Arc::default(),
+            key_path_lock: Arc::default(),
             ..self.clone()
         }
     }
@@ -145,6 +149,7 @@ impl NodeClient {
             http_client,
             last_response_time: Arc::default(),
             highest_height: Arc::default(),
+            key_path_lock: Arc::default(),
             ..self.clone()
         }
     }

@@ -4,8 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use dervanta_ledger::Records;
 use dervanta_types::*;
-use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use crate::builder::iter_counterparties;
 use crate::{Client, ClientError};
@@ -93,55 +92,69 @@ impl Client {
     pub(super) async fn load_records(
         &self,
         ids: Vec<RecordId>,
-        records: Records,
+        mut records: Records,
     ) -> Result<Records, ClientError> {
-        let records = Mutex::new(records);
         let reads = stream::iter(HashSet::<_>::from_iter(ids)).map(|id| {
-            let read = self.load_record(id, &records);
-            async {
-                match read.await {
-                    Err(ClientError::NotFound { .. }) => Ok(()),
+            let (client, options) = (self.clone(), self.get_read_options());
+            let read = async move {
+                match client.read_record(id).await {
+                    Err(ClientError::NotFound { .. }) => Ok(Records::default()),
                     result => result,
                 }
-            }
+            };
+            let key = (id, options.min_height, options.allow_stale);
+            self.endpoints.record_reads.join_read(key, read.boxed())
         });
-        reads.buffer_unordered(CONCURRENT_READ_COUNT).try_collect::<()>().await?;
-        Ok(records.into_inner())
+        let mut reads = reads.buffer_unordered(CONCURRENT_READ_COUNT);
+        while let Some(Records { accounts, items, draws, collections, market, .. }) =
+            reads.try_next().await?
+        {
+            records.accounts.extend(accounts);
+            records.items.extend(items);
+            records.draws.extend(draws);
+            records.collections.extend(collections);
+            records.market.assets.extend(market.assets);
+            records.market.tables.extend(market.tables);
+            records.market.offers.extend(market.offers);
+        }
+        Ok(records)
     }
 
-    async fn load_record(&self, id: RecordId, records: &Mutex<Records>) -> Result<(), ClientError> {
+    /// Returns only the record `id`.
+    async fn read_record(&self, id: RecordId) -> Result<Records, ClientError> {
+        let mut records = Records::default();
         match id {
             RecordId::Account(id) => {
                 let account = self.get_account(id).await?.value;
-                records.lock().accounts.insert(id, account);
+                records.accounts.insert(id, account);
             }
             RecordId::Item(id) => {
                 let item = self.get_item(id).await?.value;
-                records.lock().items.insert(id, item);
+                records.items.insert(id, item);
             }
             RecordId::Draw(id) => {
                 let draw = self.get_draw(id).await?.value;
-                records.lock().draws.insert(id, draw);
+                records.draws.insert(id, draw);
             }
             RecordId::Asset(AssetId::COIN) => {}
             RecordId::Asset(id) => {
                 let asset = self.get_asset(id).await?.value;
-                records.lock().market.assets.insert(id, asset);
+                records.market.assets.insert(id, asset);
             }
             RecordId::Table(id) => {
                 let table = self.get_prize_table(id).await?.value;
-                records.lock().market.tables.insert(id, table);
+                records.market.tables.insert(id, table);
             }
             RecordId::Offer(id) => {
                 let offer = self.get_offer(id).await?.value;
-                records.lock().market.offers.insert(id, offer);
+                records.market.offers.insert(id, offer);
             }
             RecordId::Collection(id) => {
                 let collection = self.get_collection(id).await?.value;
-                records.lock().collections.insert(id, collection);
+                records.collections.insert(id, collection);
             }
         }
-        Ok(())
+        Ok(records)
     }
 }
 

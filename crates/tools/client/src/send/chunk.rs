@@ -10,12 +10,12 @@ use std::time::Duration;
 use dervanta_types::api::{ErrorCode, TransactionStatus};
 use futures::future::select_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep, timeout_at};
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout_at};
 
 use super::admission::{Admission, Submission, check_lag, is_overload};
 use super::attempt::{Attempt, Receipts, Reply};
 use super::entry::Entry;
-use super::{SendEvent, SendOptions, SendOutcome};
+use super::{SendEvent, SendOutcome};
 use crate::endpoints::Rotation;
 use crate::pacing::{MIN_RETRY_AGE, sample_overload_delay, wait_until};
 use crate::{Client, NodeError, VerificationError};
@@ -52,16 +52,21 @@ pub(super) struct Chunk<'a, F> {
     throttle_end: Instant,
 }
 
+/// Returns the earliest deadline of an unresolved entry.
+fn find_deadline(entries: &[Entry<'_>]) -> Option<Instant> {
+    entries.iter().filter(|entry| !entry.is_resolved).map(|entry| entry.deadline).min()
+}
+
 impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
     /// Reports exactly one outcome for each of `entries`.
     pub async fn send_entries(
         client: &'a Client,
         entries: Vec<Entry<'a>>,
-        options: SendOptions,
+        first_endpoint_index: Option<usize>,
         on_event: &'a Mutex<F>,
     ) {
-        let deadline = sleep(options.timeout).deadline();
-        let rotation = client.endpoints.start_send_rotation(options.first_endpoint_index);
+        let Some(mut deadline) = find_deadline(&entries) else { return };
+        let rotation = client.endpoints.start_send_rotation(first_endpoint_index);
         let rotation = (timeout_at(deadline, rotation).await)
             .unwrap_or_else(|_| client.endpoints.start_rotation(None));
         let start_time = Instant::now();
@@ -78,18 +83,25 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
             timeout_count: 0,
             throttle_end: start_time,
         };
-        if timeout_at(deadline, chunk.resolve_entries()).await.is_err() {
-            (0..chunk.entries.len())
-                .for_each(|index| chunk.report_outcome(index, SendOutcome::Unknown));
+        chunk.start_attempt();
+        while timeout_at(deadline, chunk.resolve_entries()).await.is_err() {
+            for index in 0..chunk.entries.len() {
+                if chunk.entries[index].deadline <= deadline {
+                    chunk.report_outcome(index, SendOutcome::Unknown);
+                }
+            }
+            let Some(next_deadline) = find_deadline(&chunk.entries) else { return };
+            deadline = next_deadline;
+            chunk.cancel_obsolete_attempts();
         }
     }
 
+    /// Runs until every entry is resolved. A later call continues a cancelled one.
     async fn resolve_entries(&mut self) {
         let pacing = &self.client.pacing;
         let hedge_delay = pacing.get_hedge_delay();
         let mut width_timer = interval_at(self.start_time + hedge_delay, hedge_delay);
         width_timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        self.start_attempt();
         while self.entries.iter().any(|entry| !entry.is_resolved) {
             if self.attempts.is_empty() {
                 if self.entries.iter().all(|entry| entry.is_resolved || entry.is_throttled()) {

@@ -2,6 +2,7 @@
 
 use dervanta_types::api::*;
 use dervanta_types::*;
+use tokio::time::Instant;
 
 use super::SendOutcome;
 use super::admission::Admission;
@@ -14,6 +15,8 @@ pub(super) struct Entry<'a> {
     pub index: usize,
     pub id: TransactionId,
     pub transaction: &'a Transaction,
+    /// Time at which its outcome is [`SendOutcome::Unknown`].
+    pub deadline: Instant,
     pub is_resolved: bool,
     /// Whether a node has claimed to hold the transaction.
     pub is_accepted: bool,
@@ -27,11 +30,17 @@ pub(super) struct Entry<'a> {
 }
 
 impl<'a> Entry<'a> {
-    pub fn new(index: usize, transaction: &'a Transaction, chain_id: &ChainId) -> Self {
+    pub fn new(
+        index: usize,
+        transaction: &'a Transaction,
+        chain_id: &ChainId,
+        deadline: Instant,
+    ) -> Self {
         Self {
             index,
             id: transaction.body.compute_id(chain_id),
             transaction,
+            deadline,
             is_resolved: false,
             is_accepted: false,
             unpolled_count: 0,

@@ -10,6 +10,7 @@ mod admission;
 mod attempt;
 mod chunk;
 mod entry;
+mod sharing;
 
 use std::time::Duration;
 
@@ -24,13 +25,21 @@ use tokio::time::{Instant, sleep, timeout_at};
 use self::chunk::Chunk;
 use self::entry::Entry;
 use crate::Client;
+use crate::send_event::{SendEvent, SendOutcome};
+use crate::send_queue::MAX_CHUNK_LENGTH;
 
-/// Maximum number of transactions in one request. At [`MAX_TRANSACTION_BYTES`] each, their hex
-/// encoding takes 1 MiB.
-const MAX_CHUNK_LENGTH: usize = 128;
 /// Maximum size of the transactions in one request.
 pub(crate) const MAX_CHUNK_BYTES: usize = MAX_CHUNK_LENGTH * MAX_TRANSACTION_BYTES;
 const MAX_CONCURRENT_KEY_READ_COUNT: usize = 16;
+
+/// How a send divides its transactions into requests.
+#[derive(Clone, Copy)]
+pub(crate) enum Chunking {
+    /// Each request has this many, and those of no other send.
+    Exclusive(usize),
+    /// Less than a chunk may share its requests with concurrent sends.
+    Shared,
+}
 
 /// Settings of one [`Client::send_transactions`] call.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -38,55 +47,8 @@ pub struct SendOptions {
     /// Time after which the remaining transactions get [`SendOutcome::Unknown`].
     pub timeout: Duration,
     /// Endpoint to try first, unless it failed recently. `None` leaves the choice to the client.
+    /// Sends that share their requests use the value of the first.
     pub first_endpoint_index: Option<usize>,
-}
-
-/// What became of a transaction.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum SendOutcome {
-    /// Proven: a final block includes the transaction.
-    Final {
-        /// Height of that block.
-        height: Height,
-        /// Outcome in the receipt.
-        outcome: Outcome,
-        /// The fee that was paid; `None` in a block of protocol version 1.
-        fee: Option<Amount>,
-        /// The result of each operation, or the index of the failed one, if there are several.
-        group: Option<Box<GroupOutcome>>,
-    },
-    /// Proven: the transaction was never included and no longer can be. It is safe to sign again.
-    Expired,
-    /// No block can include the transaction: it is malformed, or [`Client::execute_operation`] has
-    /// signed it and sent nothing. No answer of a node causes this outcome.
-    Refused(ApiError),
-    /// The timeout elapsed. The transaction may still execute: send it again, and do not sign again.
-    /// So has one that a replaced chain may have executed; see [`Client::send_with_chain_id`].
-    Unknown,
-}
-
-/// One step of a send. An `index` is that of a transaction in the caller's slice.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum SendEvent {
-    /// The last event of a transaction.
-    Resolved {
-        /// The transaction.
-        index: usize,
-        /// Its outcome.
-        outcome: SendOutcome,
-        /// The unverified cause of [`SendOutcome::Expired`] or [`SendOutcome::Unknown`], if a node
-        /// refused the transaction.
-        last_refusal: Option<ApiError>,
-    },
-    /// One node did not accept a transaction. The answer is unverified, and the send continues.
-    Rejected {
-        /// The transaction.
-        index: usize,
-        /// The node's reason.
-        code: ErrorCode,
-    },
-    /// One response rejected one or more transactions with [`ErrorCode::Overloaded`].
-    Overloaded,
 }
 
 impl Client {
@@ -127,9 +89,9 @@ impl Client {
         };
         let transactions = std::slice::from_ref(transaction);
         if chain_id == Some(self.config.chain_id) {
-            self.send_chunks(transactions, options, MAX_CHUNK_LENGTH, on_event).await;
+            self.send_chunks(transactions, options, Chunking::Shared, on_event).await;
         } else {
-            self.send_with_events(transactions, options, on_event).await;
+            self.send_and_confirm(transactions, options, Chunking::Shared, on_event).await;
         }
         result
     }
@@ -148,14 +110,27 @@ impl Client {
                 on_outcome(index, outcome);
             }
         };
-        self.send_with_events(transactions, options, on_event).await;
+        self.send_and_confirm(transactions, options, Chunking::Shared, on_event).await;
     }
 
-    /// Performs [`Self::send_transactions`], and also reports the nodes' rejections.
+    /// Performs [`Self::send_transactions`], and also reports the nodes' rejections. It never
+    /// shares its requests with concurrent sends.
     pub async fn send_with_events(
         &self,
         transactions: &[Transaction],
         options: SendOptions,
+        on_event: impl FnMut(SendEvent),
+    ) {
+        let chunking = Chunking::Exclusive(MAX_CHUNK_LENGTH);
+        self.send_and_confirm(transactions, options, chunking, on_event).await;
+    }
+
+    /// Performs [`Self::send_chunks`], and confirms each expiry on a relaunched chain.
+    async fn send_and_confirm(
+        &self,
+        transactions: &[Transaction],
+        options: SendOptions,
+        chunking: Chunking,
         on_event: impl FnMut(SendEvent),
     ) {
         let deadline = sleep(options.timeout).deadline();
@@ -184,11 +159,8 @@ impl Client {
                 join_all(confirmations).await;
             }
         };
-        join(
-            self.send_chunks(transactions, options, MAX_CHUNK_LENGTH, handle_event),
-            confirm_expiries,
-        )
-        .await;
+        join(self.send_chunks(transactions, options, chunking, handle_event), confirm_expiries)
+            .await;
     }
 
     /// Returns the outcome of an expired `transaction` on a relaunched chain, and its cause. One that
@@ -205,14 +177,15 @@ impl Client {
         }
     }
 
-    /// Performs [`Self::send_with_events`] with `chunk_length` transactions in each request.
+    /// Sends `transactions`, and reports their outcomes on this chain.
     pub(crate) async fn send_chunks(
         &self,
         transactions: &[Transaction],
         options: SendOptions,
-        chunk_length: usize,
+        chunking: Chunking,
         mut on_event: impl FnMut(SendEvent),
     ) {
+        let deadline = sleep(options.timeout).deadline();
         let mut entries = Vec::with_capacity(transactions.len());
         for (index, transaction) in transactions.iter().enumerate() {
             self.record_listings(&transaction.body);
@@ -220,15 +193,29 @@ impl Client {
                 Some(outcome) => {
                     on_event(SendEvent::Resolved { index, outcome, last_refusal: None })
                 }
-                None => entries.push(Entry::new(index, transaction, &self.config.chain_id)),
+                None => {
+                    entries.push(Entry::new(index, transaction, &self.config.chain_id, deadline))
+                }
             }
         }
         let on_event = Mutex::new(on_event);
+        let chunk_length = match chunking {
+            Chunking::Shared if (1..MAX_CHUNK_LENGTH).contains(&entries.len()) => {
+                return self.send_small_chunk(entries, options, &on_event).await;
+            }
+            Chunking::Shared => MAX_CHUNK_LENGTH,
+            Chunking::Exclusive(length) => length,
+        };
         let mut chunks = Vec::new();
         let mut entries = entries.into_iter();
         while entries.len() > 0 {
             let entries = entries.by_ref().take(chunk_length).collect();
-            chunks.push(Chunk::send_entries(self, entries, options, &on_event));
+            chunks.push(Chunk::send_entries(
+                self,
+                entries,
+                options.first_endpoint_index,
+                &on_event,
+            ));
         }
         join_all(chunks).await;
     }

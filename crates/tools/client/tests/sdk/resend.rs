@@ -33,6 +33,22 @@ struct PendingSend {
     task: JoinHandle<SendOutcome>,
 }
 
+/// Sends `transaction` in a chunk of its own, however many other sends run.
+async fn send_alone(
+    client: &Client,
+    transaction: &Transaction,
+    options: SendOptions,
+) -> SendOutcome {
+    let mut result = None;
+    let record_outcome = |event| {
+        if let SendEvent::Resolved { outcome, .. } = event {
+            result = Some(outcome);
+        }
+    };
+    client.send_with_events(std::slice::from_ref(transaction), options, record_outcome).await;
+    result.unwrap()
+}
+
 impl Fixture {
     async fn start_nodes(faults: &[Fault]) -> Self {
         Self::start_with_timing(faults, HOUR, NETWORK_DELAY).await
@@ -84,7 +100,7 @@ impl Fixture {
             create_signer(1).sign_operation(&self.client.get_chain_id(), expiry, TRANSFER);
         let (client, copy) = (self.client.clone(), transaction.clone());
         let options = SendOptions { timeout: TEST_TIMEOUT, first_endpoint_index };
-        let task = tokio::spawn(async move { client.send_transaction(&copy, options).await });
+        let task = tokio::spawn(async move { send_alone(&client, &copy, options).await });
         PendingSend { transaction, task }
     }
 
@@ -229,6 +245,22 @@ async fn gives_each_of_many_concurrent_sends_to_five_nodes() {
 }
 
 #[tokio::test]
+async fn sends_that_share_a_chunk_reach_the_correct_node_of_five() {
+    let fixture =
+        Fixture::start_nodes(&[DropPending, DropPending, DropPending, DropPending, Honest]).await;
+    let transactions = sign_transfers(&fixture.client, 1, 50, 250);
+    let sends = transactions.chunks(1).map(|chunk| send_all(&fixture.client, chunk, TEST_TIMEOUT));
+    let produce_block = async {
+        while fixture.chain.lock().pending.len() < transactions.len() {
+            sleep(Duration::from_millis(5)).await;
+        }
+        fixture.chain.lock().produce_block(&transactions);
+    };
+    let (outcomes, _) = tokio::join!(join_all(sends), timeout(TEST_TIMEOUT, produce_block));
+    assert!(outcomes.iter().flatten().all(is_applied));
+}
+
+#[tokio::test]
 async fn gets_every_receipt_of_a_large_chunk_from_a_standby_node() {
     let fixture = Fixture::start_nodes(&[WithheldReceipts, Honest]).await;
     let transactions = sign_transfers(&fixture.client, 1, 50, 100);
@@ -331,7 +363,7 @@ async fn check_retry_count(is_included: bool, expected_count: usize) {
     }
     let client = &fixture.client;
     let options = SendOptions { timeout: TEST_TIMEOUT, first_endpoint_index: Some(0) };
-    let sends = join_all(transactions.iter().map(|held| client.send_transaction(held, options)));
+    let sends = join_all(transactions.iter().map(|held| send_alone(client, held, options)));
     let count_retries = || {
         let exchanges = fixture.exchanges.lock();
         let is_retry = |exchange: &&Exchange| {
