@@ -25,3 +25,29 @@ These were reviewed in the code, and not shown on processes again.
 - **A confirmed checkpoint of version 1 has no hash link to a lower tip.** That version's checkpoints name no block. The node no longer votes below it, and a pinned block links the chain.
 - **`--previous-beacon none` can select new winners.** A relaunch cannot prove that no node ever computed the beacon, and a chain that lost it must still be able to settle its draws. The operator states that choice, and the new genesis shows it.
 - **A collector can choose between an old and a fresh block at the upgrade from version 3, and liars can complete an upgrade signal early.** The first affects one sample, once, and no draw. The second pauses the chain until more operators upgrade. Neither forks it, and both follow from released rules.
+
+## Clients and lists
+
+These were shown on real processes.
+
+- **Two workers that send one ordered list both pay fees.** Of 200 transfers each applied once, and the second worker's copies cost 200 coins more. The ledger must charge a transaction that takes space in a block, and two workers that share nothing sign different salts. No fee exceeds its signed maximum.
+- **With an unreachable endpoint, Node.js stays alive for about 10 s after a receipt.** Its `fetch` does not abort a connection attempt. The result is not delayed, and only a [dispatcher of the SDK's own](distant-dual-stack-hosts.md) could end the attempt.
+- **`/v1/genesis` answers 400 to a request with `Accept: */*` and no `User-Agent`.** It equals that of an SDK before version 4, which must be told to update. The error names `client_version`, with which the request succeeds.
+- **A withheld recovery replaces a later key.** [No rule can prevent that](recovery-of-other-wallets.md#a-recovery-from-another-machine-has-no-fix) without letting a thief void recoveries. This one was shown with the command line and mock nodes.
+
+These were reviewed in the code and the manual.
+
+- **A synced node that lacks the newest block can refuse a transaction that this block holds.** A signature of a key that it has not seen equals an invalid one, so no node can tell. The answer states its height, [no client of the project ends a send on it](refused-sends.md), and the API forbids signing again without a proof. After `draw_closed`, a second purchase cannot count either.
+- **A faulty node can omit or invent entries of lists, histories and events.** No state root covers an index, so a proof needs a new protocol version. Clients label them as unverified, and sign only from verified records. A statement's balances are proven.
+- **A top prize can go to an earlier play of the same block, and a creator can buy its own series.** No such play has a result before the next beacon, so nothing can be signed against it, and every position has the same odds. `min_stock` covers every settled play.
+- **A draw holds about 190 item prizes that have moved or were listed, and a node without an index has only recent plays.** Both are refused with an error that names the cause. More needs a new precondition, and an index serves the older plays.
+- **The command line can refuse a key change while an earlier recovery is unresolved, and misses the changes of a wallet's copy.** A refusal costs nothing, and names the command that resolves it. Of two key changes only one applies, since it revokes the other's signature.
+- **The explorer cannot withdraw a signed request without an item, and refuses a fourth unresolved listing.** The request costs at most what was shown, and expires. A revocation would be a new capability, and the refusal keeps every listing cancellable.
+- **The explorer looks up no outcome of a replaced chain by its ID alone.** It states none, and the command line proves it.
+- **Every page of a passkey's domain can derive its key, and the explorer's wallets and `identity.key` are stored unencrypted.** WebAuthn scopes a credential by domain, and the host is trusted. Encryption at rest would be a new capability.
+- **The TypeScript SDK can raise Node.js's address timeout to 2 s for the whole process.** That only delays a fallback to a host's second address. The [alternatives](distant-dual-stack-hosts.md) cost more.
+- **Behind nginx, an unresponsive node delays requests.** Its free version has no active health check, and the HAProxy configuration has one. No answer is wrong.
+- **A cut-off node's state passes as current for 15 s, and a faulty one's for 25 s, plus the lag of a slow clock.** No client can know of a block that every node that it asks withholds. Each answer states its height, and no client goes below one that it has verified. A clock that is over 25 s fast fails with an error that names it.
+- **After a loss of its data, a node's status and its `allow_stale` reads state a lower height.** They are true at that height, and `min_height` excludes them. The record of a higher height would be lost with the same disk.
+- **A node answers 503 for records between a snapshot's installation and the next certificate, and a block without a state certificate stays `pending` in a pause.** A client can verify only a state certificate, so both withhold an answer and give no false one. A proof by the commit certificate would be a new capability.
+- **A node that needs a checkpoint names no waiting step and no absent group member.** It may not follow consensus, so it has neither the beacon nor the view. It counts the validators that can vote, and any of those has the rest.
