@@ -135,7 +135,11 @@ impl Dissemination {
     /// Spreads a batch of the local producer, which has verified the entries.
     pub fn publish_batch(&mut self, env: &mut Environment, batch: Arc<LaneBatch>) {
         let header = batch.header;
-        if let Some(log) = self.logs.get_mut(&header.term) {
+        let Some(log) = self.logs.get_mut(&header.term) else { return };
+        debug_assert_eq!(header.sequence, log.published_count, "{:?} equivocates", header.term);
+        // Peers can request any stored batch, and two with one sequence number are slashable.
+        if header.sequence == log.published_count {
+            log.published_count += 1;
             log.insert_batch(header.compute_id(), batch, true);
             self.announce_batches(env, header.term, None);
         }

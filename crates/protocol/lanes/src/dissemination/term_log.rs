@@ -74,6 +74,8 @@ pub(super) struct TermLog {
     pub has_equivocated: bool,
     /// Whether the node has passed on a proof of that.
     pub has_evidence: bool,
+    /// The number of batches that the local producer has signed in the term.
+    pub published_count: u32,
     batches: HashMap<LaneBatchId, StoredBatch>,
     /// The first batch that arrived for each sequence number.
     main_branch: BTreeMap<u32, LaneBatchId>,
@@ -101,6 +103,7 @@ impl TermLog {
             term,
             has_equivocated: false,
             has_evidence: false,
+            published_count: 0,
             batches: HashMap::default(),
             main_branch: BTreeMap::new(),
             announced: (term.final_batch_count, term.final_tip_id),

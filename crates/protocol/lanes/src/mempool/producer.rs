@@ -218,6 +218,9 @@ pub(super) struct Producer {
     /// The same for standby terms, for which the safety log can show an earlier such block.
     pub standby_height: Option<Height>,
     lanes: BTreeMap<TermId, Lane>,
+    /// For each lane, the start height of the newest term that this run has begun. No term is begun
+    /// twice, whatever the clock and the tip do, since its second batch 0 would be slashable.
+    begun_heights: BTreeMap<u32, Height>,
 }
 
 impl Producer {
@@ -241,12 +244,17 @@ impl Producer {
         let terms: Vec<_> =
             self.iter_terms(env).filter(|term| term.is_active(env.tip.height)).collect();
         self.lanes.retain(|&id, _| terms.iter().any(|term| term.id == id));
+        for &Term { id, .. } in &terms {
+            if self.begun_heights.get(&id.lane).is_none_or(|&height| height < id.start_height) {
+                self.begun_heights.insert(id.lane, id.start_height);
+                self.lanes.insert(id, Lane::new(env, id, coverage));
+            }
+        }
         let copy_count: usize = terms.iter().map(|term| count_produced_copies(env, term.id)).sum();
         let max_bytes_per_second =
             PUSH_FRACTION * env.get_upload_bytes_per_second() / copy_count.max(1) as f64;
         let poll_term = |term: &Term| {
-            let lane =
-                self.lanes.entry(term.id).or_insert_with(|| Lane::new(env, term.id, coverage));
+            let lane = self.lanes.get_mut(&term.id)?;
             lane.poll_batch(env, term, max_bytes_per_second, candidates, coverage)
         };
         terms.iter().filter_map(poll_term).collect()

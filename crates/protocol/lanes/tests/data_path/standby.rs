@@ -7,8 +7,9 @@ use dervanta_test_keys::IdentityKeys;
 use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 
+use crate::clients::{Clients, SHORT_ROUND};
 use crate::network::{Network, ROUND_INTERVAL, SECOND, get_epoch_randomness};
-use crate::node::{CHAIN_ID, sign_chain};
+use crate::node::{CHAIN_ID, create_entry, sign_chain};
 
 /// Returns the ticket that `signer` signs for the standby term of `producer` from `height`.
 fn sign_ticket(signer: u32, producer: u32, height: u64, epoch: u64) -> Content {
@@ -134,4 +135,32 @@ fn liars_open_only_their_own_share_of_standby_terms() {
     assert_eq!(network.standby_terms, []);
     // 30% of the 16 tickets of a height are 4.8.
     assert!((HEIGHT_COUNT..7 * HEIGHT_COUNT).contains(&term_ids.len()), "{} terms", term_ids.len());
+}
+
+/// A ticket counts as outdated while the tip's block is old, which a catch-up or a clock step ends.
+/// The data path asserts that the sequence numbers of its own batches are consecutive.
+#[test]
+fn producer_never_begins_a_term_again_after_its_ticket_was_outdated() {
+    let mut network = Clients::start(48, SHORT_ROUND, 100).network;
+    let silent_ids = Vec::from_iter(network.list_non_producers().into_iter().take(4));
+    silent_ids.iter().for_each(|id| network.nodes.get_mut(id).unwrap().is_silent = true);
+    for step_index in 0..400 {
+        let terms = network.schedule.get_scheduled_terms().iter();
+        let terms = terms.filter(|term| term.is_active(network.height));
+        network.pause_nodes(terms.map(|term| term.producer).collect(), SECOND / 10);
+        network.clock_offset = step_index % 2 * 4 * SECOND;
+        for &target in &silent_ids {
+            let mut transaction = create_entry(step_index, 0, 80).into_transaction().unwrap();
+            transaction.body.expiry = Height(network.height.0 + 50);
+            let (entries, check_height) = (vec![Entry::Account(transaction)], Height(0));
+            let forward = Content::Forward { target, relay_count: 0, check_height, entries };
+            network.inject_message(ValidatorId((target.0 + 1) % 48), target, forward);
+        }
+        network.run_for(SECOND / 10);
+    }
+    let has_published = |id: &ValidatorId| {
+        let mut batches = network.nodes[id].batches.values();
+        batches.any(|(_, batch)| batch.header.term.get_standby_producer() == Some(*id))
+    };
+    assert!(silent_ids.iter().any(has_published), "no silent node has used a standby term");
 }
