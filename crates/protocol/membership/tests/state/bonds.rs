@@ -67,6 +67,27 @@ fn rejects_each_invalid_operation() {
     assert_eq!(chain.membership.iter_validators().len(), 4);
 }
 
+/// Each validator that an observer dials learns its network key.
+#[test]
+#[should_panic(expected = "known issue: a copy of the network key blocks the bond")]
+fn known_issue_copied_network_key_blocks_a_bond() {
+    let mut chain = TestChain::from_version(ProtocolVersion::V5, 4, create_parameters());
+    let (request, other_identity) = (create_bond_request(4), create_identity(5));
+    let mut copy = other_identity.create_bond_request(&CHAIN_ID, OTHER_ACCOUNT, "a:1".into());
+    copy.network_key = request.network_key;
+    let payload = copy.compute_payload(&CHAIN_ID, OTHER_ACCOUNT);
+    copy.signature = other_identity.signing_key.sign(BOND_NAMESPACE, &payload.0);
+    chain.execute_operation(OTHER_ACCOUNT, Operation::Bond(Box::new(copy)));
+
+    let outcome = chain.execute_operation(OWNER, Operation::Bond(request));
+    assert_ne!(
+        outcome,
+        Outcome::Failed(KeyAlreadyRegistered),
+        "known issue: a copy of the network key blocks the bond"
+    );
+    assert!(matches!(outcome, Outcome::Applied(Created::Validator(_))), "{outcome:?}");
+}
+
 #[test]
 fn limits_bond_checks_in_one_block() {
     let mut chain = TestChain::new(4, create_parameters());
