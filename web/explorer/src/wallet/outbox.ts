@@ -1,9 +1,7 @@
 import {
   computeTransactionId,
   convertReceipt,
-  decodeTransaction,
   describeBody,
-  encodeTransaction,
   type Hex,
   listMissingSigners,
   type SendOutcome,
@@ -13,9 +11,8 @@ import { computed, signal } from '@preact/signals';
 
 import type { ChainMonitor } from '../chain/monitor.js';
 import { waitForDelay } from '../timing.js';
-import { listOwnOperations } from './proposal.js';
+import { listRequests } from './repeats.js';
 import {
-  formatValue,
   isOutstanding,
   isUnresolved,
   mayBeApplied,
@@ -250,17 +247,4 @@ function markDismissed(submission: Submission): Submission {
 function keepCause(outcome: SendOutcome, previous: Submission['outcome']): SendOutcome {
   if (outcome.status !== 'expired' || !('cause' in previous)) return outcome;
   return { cause: previous.cause, ...outcome };
-}
-
-/**
- * Decoding puts the fields in one order. A form derives the close time from the current time, so its
- * repeat has another one.
- */
-function listRequests(transaction: Transaction, account: number): string[] {
-  const description = describeBody(decodeTransaction(encodeTransaction(transaction)).body);
-  const operations = listOwnOperations(description, account);
-  if (operations.length === 0) return [formatValue(description.steps)];
-  return operations
-    .filter((operation) => !('item' in operation))
-    .map((operation) => formatValue({ ...operation, closeTimeMs: undefined }));
 }
