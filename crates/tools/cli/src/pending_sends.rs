@@ -115,23 +115,50 @@ fn list_files(
 /// Returns the start of the names of all files with the request of `body`, or `None` if the ledger
 /// applies that request only once anyway.
 fn format_prefix(body: &TransactionBody) -> Option<String> {
-    if !body.get_preconditions().is_empty() || !body.iter_operations().any(is_cumulative) {
+    // A repeated command states the same channel number, but reads every version again.
+    let has_number = (body.get_preconditions().iter())
+        .any(|precondition| matches!(precondition, Precondition::Channel { .. }));
+    // A group can return the item that it sells, and then pays its price each time.
+    let has_repeatable_sale =
+        !body.get_group_operations().is_empty() && body.iter_operations().any(is_sale);
+    if has_number || !(has_repeatable_sale || body.iter_operations().any(is_cumulative)) {
         return None;
     }
-    // A command derives these fields from the time and the state.
     let mut body = body.clone();
-    match &mut body.operation {
+    clear_derived_fields(&mut body.operation);
+    for extension in &mut body.extensions {
+        if let TransactionExtension::Group(group) = extension {
+            group.operations.iter_mut().for_each(|step| clear_derived_fields(&mut step.operation));
+        }
+    }
+    Some(format!("{FILE_NAME_PREFIX}{}-", compute_request_hash(&body)))
+}
+
+/// Resets the fields that a command derives from the time and the state. [`compute_request_hash`]
+/// omits `min_stock` itself.
+fn clear_derived_fields(operation: &mut Operation) {
+    match operation {
         Operation::CreateDraw(terms) | Operation::CreateDrawWithRules { terms, .. } => {
             terms.close_time_ms = 0;
         }
         Operation::Market(operation) => match &mut **operation {
+            MarketOperation::ListItem { listing, .. } => listing.expiry_time_ms = None,
             MarketOperation::CreateOffer(terms) => terms.expiry_time_ms = 0,
-            MarketOperation::CreateGrant { terms, .. } => terms.expiry_time_ms = 0,
+            MarketOperation::CreateGrant { terms, version } => {
+                (terms.expiry_time_ms, *version) = (0, RecordVersion::default());
+            }
             _ => {}
         },
         _ => {}
     }
-    Some(format!("{FILE_NAME_PREFIX}{}-", compute_request_hash(&body)))
+}
+
+fn is_sale(operation: &Operation) -> bool {
+    matches!(operation, Operation::BuyItem { .. })
+        || matches!(
+            operation.get_market_operation(),
+            Some(MarketOperation::BuyItem { .. } | MarketOperation::AcceptOffer { .. })
+        )
 }
 
 /// Returns whether each repetition of `operation` pays or creates once more.
@@ -164,5 +191,95 @@ fn is_cumulative(operation: &Operation) -> bool {
                 | CreateCollection(_)
                 | MintEditions { .. }
         ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// The explorer's test of its repeat warning reads the same file.
+    fn load_vectors() -> Value {
+        serde_json::from_str(include_str!("../../../../web/explorer/test/repeat-vectors.json"))
+            .unwrap()
+    }
+
+    /// Returns the prefix of a body with `operation` as its only step, and as its second one.
+    fn format_prefixes(operation: &Value) -> [String; 2] {
+        let operation: Operation = serde_json::from_value(operation.clone()).unwrap();
+        let step =
+            GroupOperation { signer_index: 0, operation: operation.clone(), reference_mask: 0 };
+        let group = json!({ "group": { "cosigners": [], "payer_index": 0, "operations": [step] } });
+        let extensions = vec![serde_json::from_value::<TransactionExtension>(group).unwrap()];
+        [(operation, Vec::new()), (Operation::CancelListing { item: ItemId(0) }, extensions)].map(
+            |(operation, extensions)| {
+                let (sender, expiry, max_fee) = (AccountId(1), Height(1), Some(Amount(1)));
+                let extensions = extensions.into();
+                let body =
+                    TransactionBody { sender, expiry, salt: 0, max_fee, operation, extensions };
+                format_prefix(&body).unwrap()
+            },
+        )
+    }
+
+    /// Returns the JSON pointer of each integer in `value`, with its successor.
+    fn list_increments(value: &Value, pointer: &str) -> Vec<(String, Value)> {
+        let list_below = |key: &str, child| list_increments(child, &format!("{pointer}/{key}"));
+        match value {
+            Value::Object(fields) => {
+                fields.iter().flat_map(|(key, child)| list_below(key, child)).collect()
+            }
+            Value::Array(entries) => (entries.iter().enumerate())
+                .flat_map(|(index, child)| list_below(&index.to_string(), child))
+                .collect(),
+            Value::Number(number) => vec![(pointer.into(), json!(number.as_u64().unwrap() + 1))],
+            _ => Vec::from_iter(
+                (value.as_str().and_then(|text| text.parse::<u64>().ok()))
+                    .map(|number| (pointer.into(), json!((number + 1).to_string()))),
+            ),
+        }
+    }
+
+    #[test]
+    fn repeated_request_differs_only_in_derived_fields() {
+        let vectors = load_vectors();
+        let derived_fields = vectors["derived_fields"].as_array().unwrap();
+        for operation in vectors["cumulative_operations"].as_array().unwrap() {
+            let prefixes = format_prefixes(operation);
+            for (pointer, value) in list_increments(operation, "") {
+                let mut changed_operation = operation.clone();
+                *changed_operation.pointer_mut(&pointer).unwrap() = value;
+                let is_derived = pointer.split('/').any(|key| derived_fields.contains(&json!(key)));
+                for (changed, original) in format_prefixes(&changed_operation).iter().zip(&prefixes)
+                {
+                    assert_eq!(changed == original, is_derived, "{pointer}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn vectors_classify_every_operation() {
+        // The error of an unknown variant quotes the name of every variant.
+        let errors = [json!(""), json!({ "market": "" })]
+            .map(|value| serde_json::from_value::<Operation>(value).unwrap_err().to_string());
+        let mut expected_names = BTreeSet::from_iter(
+            errors.iter().flat_map(|error| error.split('`').skip(3).step_by(2)),
+        );
+        expected_names.remove("market");
+
+        let vectors = load_vectors();
+        let cumulative_names =
+            vectors["cumulative_operations"].as_array().unwrap().iter().flat_map(|operation| {
+                operation.get("market").unwrap_or(operation).as_object().unwrap().keys()
+            });
+        let other_names = vectors["other_operations"].as_array().unwrap().iter();
+        let names = (cumulative_names.map(String::as_str))
+            .chain(other_names.map(|name| name.as_str().unwrap()));
+        assert_eq!(BTreeSet::from_iter(names), expected_names);
     }
 }

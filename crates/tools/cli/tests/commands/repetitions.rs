@@ -4,7 +4,7 @@ use std::process::{Child, Stdio};
 
 use dervanta_mock_node::{self as mock, Fault};
 use dervanta_types::{Height, Transaction};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::Fixture;
 use crate::channels::read_paid_amount;
@@ -49,6 +49,35 @@ fn repeated_payment_is_sent_only_after_the_first_outcome_is_reported() {
     fixture.run_command(&format!("resend {}", result["transaction"].as_str().unwrap()), 0);
     fixture.run_command(PAYMENT, 0);
     assert_eq!(read_paid_amount(&fixture), 41);
+}
+
+#[test]
+fn repeated_group_with_an_item_version_pays_once() {
+    let transfer = json!({ "operation": { "transfer": { "recipient": 2, "amount": "10" } } });
+    let listing = json!({ "operation": { "list_item": { "item": 0, "price": "10" } } });
+    let circular_sale = json!([
+        { "operation": { "transfer_item": { "item": 0, "recipient": 2 } } },
+        { "signer": { "account": 2 }, "operation": listing["operation"] },
+        { "operation": { "buy_item": { "item": 0, "price": "10" } } },
+    ]);
+    for (steps, flags) in [
+        (json!([transfer, listing]), "--valid-for 1h"),
+        (circular_sale, "--valid-for 1h --cosigner 2.json"),
+    ] {
+        let fixture = Fixture::new();
+        fixture.save_wallet(2);
+        fixture.run_command("item mint pearl", 0);
+        fixture.write_file("steps.json", &steps.to_string());
+        let command = format!("transaction group steps.json {flags}");
+        let endpoint = fixture.start_node(Fault::DropPending);
+        let first =
+            fixture.run_json(&format!("{command} --timeout 100ms --endpoint {endpoint}"), 4);
+        let bytes = hex::decode(first["transaction"].as_str().unwrap()).unwrap();
+        fixture.chain.lock().produce_block(&[Transaction::from_bytes(&bytes).unwrap()]);
+
+        fixture.assert_error(&command, 1, "nothing was sent");
+        assert_eq!(read_paid_amount(&fixture), 10);
+    }
 }
 
 #[test]
