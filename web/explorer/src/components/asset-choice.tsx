@@ -3,6 +3,7 @@
 import { COIN, type PagedList } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
 
+import { readFilledPage } from '../chain/pages.js';
 import { useQuery } from '../chain/use-query.js';
 import { useExplorer } from '../context.js';
 import { sanitizeName } from '../text/sanitize.js';
@@ -45,7 +46,7 @@ export function OtherAssets({ listKey, openList, children }: OtherAssetsProps) {
         .listAssets({ limit: SEARCHED_ASSET_COUNT, signal })
         .getPage();
       const pages = await Promise.all(
-        entries.map(({ id }) => openList(id, { limit: 1, signal }).getPage()),
+        entries.map(({ id }) => readFilledPage(openList(id, { limit: 1, signal }))),
       );
       return entries.filter((_, index) => pages[index]?.entries.length).map(({ id }) => id);
     },

@@ -3,6 +3,7 @@ import type { ComponentChildren } from 'preact';
 import { useLocation } from 'preact-iso/router';
 
 import { readLongestHistory } from '../chain/history.js';
+import { readFilledPage } from '../chain/pages.js';
 import { useQuery } from '../chain/use-query.js';
 import { formatCount, formatNumber } from '../text/format.js';
 import { Icon } from './icon.js';
@@ -35,11 +36,14 @@ export function PagedView<T>(props: PagedViewProps<T>) {
   const query = useQuery(
     (signal) =>
       readLongestHistory((fromHeight) =>
-        openList({
-          limit: previewLength ?? PAGE_SIZE,
-          signal,
-          ...(fromHeight !== undefined && { fromHeight }),
-        }).getPage(cursor),
+        readFilledPage(
+          openList({
+            limit: previewLength ?? PAGE_SIZE,
+            signal,
+            ...(fromHeight !== undefined && { fromHeight }),
+          }),
+          cursor,
+        ),
       ),
     [listKey, cursor],
     isStatic ? 'once' : 'live',
@@ -53,7 +57,11 @@ export function PagedView<T>(props: PagedViewProps<T>) {
         <>
           {entries.length === 0 && !unsupportedIds ? (
             <EmptyState>
-              {cursor === undefined ? emptyText : 'The list has no further entries.'}
+              {nextCursor !== null
+                ? 'This page has no entries, but the list continues.'
+                : cursor === undefined
+                  ? emptyText
+                  : 'The list has no further entries.'}
             </EmptyState>
           ) : (
             <ul class={layout}>{entries.map(renderEntry)}</ul>

@@ -213,8 +213,19 @@ export async function findBestOffer(
   const path = `items/${checkArgument('item', U53, item)}/offers`;
   const query = { asset: checkArgument('asset', U32, asset), limit: CANDIDATE_OFFER_COUNT };
   const pages = await endpoints.surveyIndexes(
-    (node, signal) =>
-      node.fetchJson(OFFER_ID_PAGE, { path, query: { ...query, ...view.getReadQuery() } }, signal),
+    async (node, signal) => {
+      const fetchPage = (cursor?: string) =>
+        node.fetchJson(
+          OFFER_ID_PAGE,
+          { path, query: { ...query, cursor, ...view.getReadQuery() } },
+          signal,
+        );
+      // A page ends after a number of candidates, even if none of them covers the item.
+      let page = await fetchPage();
+      while (page.entries.length === 0 && page.nextCursor !== null)
+        page = await fetchPage(page.nextCursor);
+      return page;
+    },
     ({ length }) => length >= endpoints.confirmationCount,
     { signal, isHedged: false },
   );
