@@ -17,3 +17,15 @@ The first mint of a client reads up to 64 tables, and later ones only the series
 A purchase has one `min_stock`, so it cannot protect tied top prizes without a new ledger rule. The command names the protected prize and the unprotected ones.
 
 The Rust SDK never credited a public listing's commission or an offer's whole escrow, as the TypeScript SDK did. `shows_the_worst_case_whatever_executes_between_the_signature_and_the_transaction` now checks that with other transactions in between.
+
+## Prizes of pending plays, and the blamed record
+
+A model testing the clients found these in a later round.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A payment with a prize that the player had just verified was refused. | The next block pays it before its transactions. | If the state has pending plays, a predicted lack of funds or of an item is checked again after that block. | `precheck_refuses_no_payment_with_the_prize_of_a_pending_play`, `a precheck right after a play counts its prizes` |
+| A play of fixed odds failed for a fee after the last edition had been won. | The precheck released the reservation, and minted nothing. | If the worst case exceeds a cap, it samples the pending plays. | `precheck_counts_what_the_pending_plays_of_fixed_odds_have_won` |
+| A draw or a table with a foreign item blamed the first item. | The explanation took the first named record. | It skips the records that cannot be the cause, also among accounts, assets and collections. | `precheck_blames_the_faulty_record_among_several` |
+
+Crediting the prizes exactly would need a list of pending plays by recipient, which no node serves. The wait costs up to one round for such a refusal, on any chain with plays. Rust's `predict_failure` does not wait. The pending plays of fixed odds that a transaction does not name are still missed, which can cost a fee near a cap.

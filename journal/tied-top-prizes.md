@@ -16,3 +16,5 @@ Clients could not see a chain's version, so the summary has a root of kind 3 tha
 **Tests.** `bound_over_ties_fails_once_any_of_them_is_won`, `purchase_protects_all_tied_top_prizes`, `play_among_tied_prizes_applies_in_both_versions`.
 
 **Cost.** A purchase in a series of many items fails whenever an earlier block has won any of them. A summary has 34 bytes more. A released client still protects one prize.
+
+**A bug of that fix.** A model testing the clients found that `transaction sign` and `inspect` refused every such play. They compute effects in an assumed table whose outcomes had no prize, which a bound over ties skips. Those outcomes now pay 0 coins. The test is `play_among_tied_prizes_has_a_known_effect`.

@@ -99,6 +99,7 @@ function createReader(ledgerCase: LedgerCase): Reader {
     findRecord: lookUpRecord,
     // The pending plays of a case are in its own block.
     findPlayableTable: (id: number) => lookUpRecord(MARKET_TABLES.table, id),
+    findPlayRandomness: () => Promise.resolve(undefined),
   } as unknown as Reader;
 }
 

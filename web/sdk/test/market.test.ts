@@ -313,6 +313,29 @@ test('a listing pays its commission, and the best offer is that with the highest
   await expect(client.getOffer(bestId)).rejects.toMatchObject({ code: 'not_found' });
 });
 
+test('the best offer is found behind empty pages', async () => {
+  const item = await mintItem(seller.account);
+  const offer = await createRecord(buyer, {
+    type: 'create_offer',
+    target: { type: 'item', id: item },
+    asset: COIN,
+    price: 90n,
+    quantity: 1,
+    expiryTimeMs: NEVER_MS,
+  });
+  const proxyUrl = await startProxy(nodeUrl, /items\/\d+\/offers/, async ({ url, forward }) => {
+    const page = (await (await forward(url.replace(/&cursor=\w+/, ''))).json()) as object;
+    if (url.includes('cursor=third')) return Response.json(page);
+    const cursor = url.includes('cursor=second') ? 'third' : 'second';
+    return Response.json({ ...page, entries: [], next_cursor: cursor });
+  });
+  const proxiedClient = await connectClient({
+    endpoints: [proxyUrl],
+    minHeight: client.highestHeight,
+  });
+  expect(await proxiedClient.findBestOffer(item, COIN)).toMatchObject({ operation: { offer } });
+});
+
 test('with fixed odds, the unsold tickets return their prizes and win nothing', async () => {
   const closeTimeMs = selectCloseTimeMs();
   const draw = await createRecord(seller, {
@@ -469,6 +492,29 @@ test('a play right after the win of a top prize signs the new stock, and the old
     expect(result).toMatchObject({ status: 'refused', error: { code: 'stock_below_minimum' } });
     expect(table).toMatchObject({ remainingCounts: [remainingCount], pendingCount: 0 });
   }
+});
+
+test('a precheck right after a play counts its prizes, which the next block pays first', async () => {
+  const token = await createRecord(seller, { type: 'create_asset', name: 'Tokens', decimals: 0 });
+  const relics = await createRecord(seller, describeCollection(1));
+  const createPlay = async (prize: TableOutcome['prize']) => {
+    const outcomes = [{ weight: 1, prize }];
+    const id = await createRecord(seller, { ...describeTable('fixed_odds'), outcomes });
+    return buildPlay(id, (await client.getPlayableTable(id)).value, buyer.account);
+  };
+  const tokenPlay = await createPlay({ type: 'amount', asset: token, amount: 100n });
+  const burn = await client.signOperation(buyer, {
+    type: 'burn_asset',
+    asset: token,
+    amount: 100n,
+  });
+  await applyOperation(buyer, tokenPlay);
+  expect(await client.predictFailure(burn)).toBeUndefined();
+
+  const relicPlay = await createPlay({ type: 'edition', collection: relics });
+  const secondPlay = await client.signOperation(buyer, relicPlay);
+  await applyOperation(buyer, relicPlay);
+  expect(await client.predictFailure(secondPlay)).toMatchObject({ code: 'supply_cap_exceeded' });
 });
 
 test('a play is refused once either of two tied items is won', async () => {

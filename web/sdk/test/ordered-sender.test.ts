@@ -1,11 +1,16 @@
 /** Operations that apply in order and exactly once. */
 
-import { expect, test } from 'vitest';
+import { assert, expect, test } from 'vitest';
 import type { OrderedOperation } from '../src/index.js';
-import { importRestartedSdk, startFixture } from './support/fixture.js';
+import {
+  describeCollection,
+  describeDraw,
+  importRestartedSdk,
+  startFixture,
+} from './support/fixture.js';
 import { answerWithError, startProxy } from './support/proxy.js';
 
-const { nodeUrl, client, seller, connectClient, applyOperation, createAccount } =
+const { nodeUrl, client, seller, connectClient, applyOperation, createAccount, createRecord } =
   await startFixture({ 'round-interval': '500ms' });
 const OPTIONS = { channel: 3, firstNumber: 0 };
 
@@ -210,4 +215,33 @@ test('a repeated numbered payment is refused for its number, although its accoun
   expect(await client.executeOperation(signer, operation, options)).toMatchObject({
     error: { code: 'channel_number_used' },
   });
+});
+
+test('sends many draws with 256 new items each in bounded windows, and states no initial version', async () => {
+  const [drawCount, prizeCount] = [34, 256];
+  const collection = await createRecord(seller, describeCollection(drawCount * prizeCount));
+  const { created } = await applyOperation(seller, {
+    type: 'mint_editions',
+    collection,
+    count: drawCount * prizeCount,
+    recipient: seller.account,
+  });
+  assert(created.type === 'items');
+  const draws = Array.from({ length: drawCount }, (_, index): OrderedOperation => ({
+    operation: {
+      ...describeDraw(1000),
+      prizes: Array.from({ length: prizeCount }, (_, offset) => ({
+        type: 'item',
+        id: created.firstItem + index * prizeCount + offset,
+      })),
+    },
+  }));
+  const appliedCounts: number[] = [];
+  const result = await client.sendInOrder(seller, draws, {
+    channel: 200,
+    firstNumber: 0,
+    onProgress: (count) => appliedCounts.push(count),
+  });
+  expect(result).toMatchObject({ status: 'applied', appliedCount: drawCount });
+  expect(appliedCounts[0]).toBeLessThanOrEqual(32);
 });

@@ -6,15 +6,22 @@
  */
 
 import { ClientError } from '../errors.js';
+import type { Hex } from '../schema/codec.js';
 import type { Item } from '../schema/ledger.js';
 import { TABLES } from '../schema/proofs.js';
 import { Semaphore } from '../semaphore.js';
 import type { CallOptions } from '../timing.js';
 import type { Step } from '../transaction/group.js';
+import { hasOwnListings } from '../transaction/own-listings.js';
 import { type ItemVersion, listRequiredPreconditions } from '../transaction/preconditions.js';
 import type { Reader } from './reader.js';
 
 const CONCURRENT_READ_COUNT = 64;
+
+export interface ReadVersion {
+  item: number;
+  version: bigint;
+}
 
 /** Returns the items that `steps` give up, and that `itemVersions` lack. */
 export function listUnversionedItems(
@@ -50,8 +57,16 @@ export async function readOwnedItems(
   return records;
 }
 
-export function selectVersions(items: readonly number[], records: ReadonlyMap<number, Item>) {
+export function selectVersions(
+  items: readonly number[],
+  records: ReadonlyMap<number, Item>,
+): ReadVersion[] {
   return items.map((item) => ({ item, version: records.get(item)?.version ?? 0n }));
+}
+
+/** Returns the read `versions` that a transaction states. Version 0 needs no precondition, unless a recorded listing can replace it. */
+export function omitInitialVersions(chainId: Hex, versions: readonly ReadVersion[]): ReadVersion[] {
+  return versions.filter(({ item, version }) => version !== 0n || hasOwnListings(chainId, item));
 }
 
 /** Reads those of `items` that exist, with one request for all that share a leaf. */

@@ -9,6 +9,7 @@ import { isReference, listIds } from '../transaction/references.js';
 import type { RecordByKind, Records } from '../transaction/simulated-state.js';
 import { Simulation } from '../transaction/simulation.js';
 import { discountExpiredGrants } from './grant-limit.js';
+import { mintPendingPrizes } from './pending-prizes.js';
 import type { Reader } from './reader.js';
 import { fetchReservedCount } from './reservations.js';
 
@@ -76,6 +77,7 @@ export async function fetchSimulatedRecords(
     Promise.all(keys.map(fetchHolding)),
     Promise.all(sources.map(fetchReservation)),
   ]);
+  await mintPendingPrizes(reader, description, records, options);
   return records;
 }
 

@@ -27,7 +27,9 @@ import { copyOptions } from '../unknown-keys.js';
 import {
   hasOwner,
   listUnversionedItems,
+  omitInitialVersions,
   readItems,
+  type ReadVersion,
   readOwnedItems,
   selectVersions,
 } from './item-versions.js';
@@ -39,6 +41,8 @@ import type { Sender, SignOptions } from './sender.js';
 const MAX_WINDOW_LENGTH = 1000;
 /** As hex, this fits a request body of 2 MiB. */
 const MAX_WINDOW_BYTES = 1_000_000;
+/** Each item costs a read of its record and of its log, and a window is signed within one timeout. */
+const MAX_WINDOW_ITEM_COUNT = 8192;
 /** The failures that a new transaction with the same number may not have. */
 const TRANSIENT_FAILURES: Failure[] = [
   'channel_number_early',
@@ -107,6 +111,8 @@ export class OrderedSend {
   readonly #options: OrderedOptions;
   readonly #timeoutMs: number;
   readonly #results = new Map<number, OrderedResult['results'][number]>();
+  /** The item versions that each entry has left to this call. Each is read once. */
+  readonly #versionsByEntry = new Map<OrderedOperation, ReadVersion[]>();
   readonly #log: ChannelLog;
   readonly #listCheck: ListCheck;
   #appliedCount = 0;
@@ -271,7 +277,7 @@ export class OrderedSend {
   }
 
   /**
-   * Stores the missing item versions in the next `maxLength` operations. Returns the leading ones whose
+   * Reads the missing item versions of the next `maxLength` operations. Returns the leading ones whose
    * versions cannot depend on an unapplied operation, and at least one.
    */
   async #readVersions(maxLength: number, signal: AbortSignal): Promise<OrderedOperation[]> {
@@ -283,8 +289,11 @@ export class OrderedSend {
       this.#appliedCount + maxLength,
     )) {
       const { operation, itemVersions } = entry;
-      const items = listUnversionedItems([{ signer, operation }], itemVersions);
-      if (items.some((item) => namedItems.has(item))) break;
+      const items = this.#versionsByEntry.has(entry)
+        ? []
+        : listUnversionedItems([{ signer, operation }], itemVersions);
+      if (namedItems.size >= MAX_WINDOW_ITEM_COUNT || items.some((item) => namedItems.has(item)))
+        break;
       candidates.push({ entry, items });
       for (const { kind, id } of listIds(operation))
         if (kind === 'item' && !isReference(id)) namedItems.add(id);
@@ -298,8 +307,10 @@ export class OrderedSend {
       // An item that does not exist yet will have version 0.
       const existingRecords = items.flatMap((item) => records.get(item) ?? []);
       if (entries.length > 0 && !existingRecords.every((item) => hasOwner(item, signer.id))) break;
-      entry.itemVersions = [...(entry.itemVersions ?? []), ...selectVersions(items, records)];
-      entries.push(entry);
+      const versions = this.#versionsByEntry.get(entry) ?? selectVersions(items, records);
+      this.#versionsByEntry.set(entry, versions);
+      const statedVersions = omitInitialVersions(this.reader.view.keys.chainId, versions);
+      entries.push({ ...entry, itemVersions: [...(entry.itemVersions ?? []), ...statedVersions] });
     }
     return entries;
   }
@@ -323,7 +334,7 @@ export class OrderedSend {
       const number = firstNumber + this.#appliedCount + transactions.length;
       const transaction = await this.#retryRead(
         () =>
-          this.sender.signSteps([{ signer, operation }], {
+          this.sender.signVersionedSteps([{ signer, operation }], {
             ...options,
             maxFee,
             channel: { channel, number },

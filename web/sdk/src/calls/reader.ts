@@ -168,21 +168,27 @@ export class Reader {
   async findPlayableTable(id: number, options: CallOptions): Promise<RecordLookup<PrizeTable>> {
     const { state, record } = await this.findRecord(MARKET_TABLES.table, id, options);
     if (record?.terms.kind !== 'series' || record.pendingCount === 0) return { state, record };
+    const randomness = await this.findPlayRandomness(state, record, options);
+    return { state, record: randomness ? settlePendingPlays(randomness, id, record) : record };
+  }
+
+  /** Returns the randomness that decides the pending plays of `table`, unless it is over two rounds late. */
+  async findPlayRandomness(state: CertifiedState, table: PrizeTable, options: CallOptions) {
     const deadline = new Deadline(
       BEACON_WAIT_ROUND_COUNT * this.roundIntervalMs + BEACON_WAIT_MARGIN_MS,
       options.signal,
     );
     try {
       const { randomness } =
-        record.previousBeacon?.beacon ??
+        table.previousBeacon?.beacon ??
         (await this.beacons.waits.getValue(
           state.certificate.statement.height + 1,
           deadline.signal,
         ));
-      return { state, record: settlePendingPlays(randomness, id, record) };
+      return randomness;
     } catch (error) {
       if (!deadline.signal.aborted || options.signal?.aborted) throw error;
-      return { state, record };
+      return undefined;
     } finally {
       deadline.release();
     }

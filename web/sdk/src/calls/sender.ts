@@ -24,13 +24,19 @@ import {
   type PartyOptions,
   signAsParties,
 } from '../transaction/parties.js';
-import { addOwnListings, hasOwnListings, signInCallOrder } from '../transaction/own-listings.js';
+import { addOwnListings, signInCallOrder } from '../transaction/own-listings.js';
 import { copyPreconditionOptions, PRECONDITION_OPTION_KEYS } from '../transaction/preconditions.js';
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
 import { copyOptions } from '../unknown-keys.js';
 import { confirmExpiry, type SignedSendOptions } from './expiries.js';
-import { listUnversionedItems, readOwnedItems, selectVersions } from './item-versions.js';
+import {
+  listUnversionedItems,
+  omitInitialVersions,
+  readOwnedItems,
+  selectVersions,
+} from './item-versions.js';
+import { waitForPendingPrizes } from './pending-prizes.js';
 import {
   fetchPurchasedDraws,
   needsSimulation,
@@ -125,13 +131,24 @@ export class Sender {
     });
   }
 
+  /** Performs {@link signSteps} for a caller that has read the item versions, and has omitted the initial ones. */
+  signVersionedSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Transaction> {
+    return this.#createTransaction(steps, { ...options, hasReadVersions: true }, () =>
+      Promise.resolve(),
+    );
+  }
+
   predictFailure(
     transaction: Transaction,
     options: CallOptions,
   ): Promise<PredictedFailure | undefined> {
     const checkKey: KeyCheck = (signerIndex, publicKey) =>
       !hasInvalidSignature(this.reader.view.keys.chainId, transaction, signerIndex, publicKey);
-    return this.#runPrecheck(transaction.body, { checkKey, isSimulated: true }, options);
+    const scope = { checkKey, isSimulated: true };
+    return this.#retryAfterPrizes(
+      () => this.#runPrecheck(transaction.body, scope, options),
+      options,
+    );
   }
 
   async sendTransactions(
@@ -223,9 +240,9 @@ export class Sender {
     const { sender } = createBody(plan, OFFLINE_CONTEXT, { itemVersions });
     const items = listUnversionedItems(plan.steps, itemVersions);
     const records = await readOwnedItems(this.reader, items, sender, options);
-    // Version 0 needs no precondition, unless a recorded listing can replace it.
-    const readVersions = selectVersions(items, records).filter(
-      ({ item, version }) => version !== 0n || hasOwnListings(this.reader.view.keys.chainId, item),
+    const readVersions = omitInitialVersions(
+      this.reader.view.keys.chainId,
+      selectVersions(items, records),
     );
     return { ...options, itemVersions: [...itemVersions, ...readVersions] };
   }
@@ -233,7 +250,7 @@ export class Sender {
   /** Awaits `waitForTurn`, builds the body of `steps`, awaits `checkBody`, and signs it. */
   async #createTransaction(
     steps: readonly GroupStep[],
-    options: SignOptions,
+    { hasReadVersions, ...options }: SignOptions & { hasReadVersions?: boolean },
     checkBody: (body: TransactionBody, parties: readonly Party[]) => Promise<void>,
     waitForTurn?: () => Promise<void>,
   ): Promise<Transaction> {
@@ -246,7 +263,8 @@ export class Sender {
         'an explicit salt needs the option expiry; with the default, a repeated call would execute again',
       );
     }
-    if (needsVersionRead(plan, options)) options = await this.#addItemVersions(plan, options);
+    if (!hasReadVersions && needsVersionRead(plan, options))
+      options = await this.#addItemVersions(plan, options);
     // The expiry counts from the state's height, so the age of that state shortens the validity.
     const validityMs =
       options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
@@ -307,7 +325,17 @@ export class Sender {
     if (!(await findFailure())) return undefined;
     // Until then, a node may lack a block that the caller knows of through another client.
     await waitUntil(performance.now() + this.#pacing.spreadDelayMs, options.signal);
-    return findFailure();
+    return this.#retryAfterPrizes(findFailure, options);
+  }
+
+  async #retryAfterPrizes(
+    findFailure: () => Promise<PredictedFailure | undefined>,
+    options: CallOptions,
+  ) {
+    const failure = await findFailure();
+    return failure && (await waitForPendingPrizes(this.reader, failure, options))
+      ? findFailure()
+      : failure;
   }
 
   async #runPrecheck(body: TransactionBody, scope: PrecheckScope, options: CallOptions) {

@@ -129,18 +129,20 @@ export function signInCallOrder(
   const result = waitForResult(earlierListings, options.signal).then((listings) =>
     sign(addOwnListings(chainId, options, (item) => listings.get(item) ?? [])),
   );
+  if (items.length === 0) return result;
+  const signedVersion = result.then(
+    ({ body }) => computeVersion(chainId, body),
+    () => undefined,
+  );
   for (const item of items) {
     const key = formatKey(chainId, item);
-    const versions = Promise.all([earlierListings, result.catch(() => undefined)]).then(
-      ([listings, transaction]) => {
-        if (pendingVersions.get(key) === versions) pendingVersions.delete(key);
-        const version = transaction && computeVersion(chainId, transaction.body);
-        return appendVersions(
-          listings.get(item),
-          listOwnListings(chainId, item).filter((other) => other === version),
-        );
-      },
-    );
+    const versions = Promise.all([earlierListings, signedVersion]).then(([listings, version]) => {
+      if (pendingVersions.get(key) === versions) pendingVersions.delete(key);
+      return appendVersions(
+        listings.get(item),
+        listOwnListings(chainId, item).filter((other) => other === version),
+      );
+    });
     pendingVersions.set(key, versions);
   }
   return result;

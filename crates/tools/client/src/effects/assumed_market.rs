@@ -107,7 +107,7 @@ impl AssumedMarket<'_> {
         }
     }
 
-    /// The table has a full stock and no prizes, since only the next block pays or returns those.
+    /// The table has a full stock of prizes without value, since only the next block pays or returns those.
     fn assume_table(
         &mut self,
         id: TableId,
@@ -121,8 +121,9 @@ impl AssumedMarket<'_> {
             }
             (None, _) => (signer, AssetId::COIN, Amount(0)),
         };
-        let outcomes =
-            vec![TableOutcome { weight: u32::MAX, prize: TablePrize::Nothing }; MAX_OUTCOME_COUNT];
+        // A bound over ties skips `TablePrize::Nothing`.
+        let prize = TablePrize::Amount { asset: AssetId::COIN, amount: Amount(0) };
+        let outcomes = vec![TableOutcome { weight: u32::MAX, prize }; MAX_OUTCOME_COUNT];
         let terms =
             TableTerms { name: String::new(), kind: TableKind::Series, asset, price, outcomes };
         self.records.tables.entry(id).or_insert(PrizeTable::new(creator, terms));

@@ -93,26 +93,40 @@ impl Client {
     pub async fn settle_pending_plays(
         &self,
         table: TableId,
-        Verified { height, value: mut record }: Verified<PrizeTable>,
+        mut record: Verified<PrizeTable>,
     ) -> Result<Verified<PrizeTable>, ClientError> {
-        if record.terms.kind != TableKind::Series || record.pending_count == 0 {
-            return Ok(Verified { height, value: record });
+        if record.value.terms.kind == TableKind::Series
+            && let Some(outcome_indices) = self.sample_pending_outcomes(table, &record).await?
+        {
+            let record = &mut record.value;
+            for outcome_index in outcome_indices {
+                record.remaining_counts[usize::from(outcome_index)] -= 1;
+            }
+            record.settled_count += std::mem::take(&mut record.pending_count);
+        }
+        Ok(record)
+    }
+
+    /// Returns the outcome index of each pending play of `table`, unless it has none, or nobody serves
+    /// the next beacon.
+    pub(crate) async fn sample_pending_outcomes(
+        &self,
+        table: TableId,
+        Verified { height, value: record }: &Verified<PrizeTable>,
+    ) -> Result<Option<Vec<u8>>, ClientError> {
+        if record.pending_count == 0 {
+            return Ok(None);
         }
         let timeout = 2 * self.pacing.get_spread_delay();
         let beacon = match self.wait_for_beacon(height.get_next(), timeout).await {
             Err(ClientError::BeaconTimeout { .. }) => None,
             result => Some(result?),
         };
-        let sampler =
-            beacon.and_then(|beacon| PlaySampler::new(&beacon.randomness, table, &record));
-        if let Some((sampler, count)) = sampler.zip(record.pending_count.try_into().ok()) {
+        let sampler = beacon.and_then(|beacon| PlaySampler::new(&beacon.randomness, table, record));
+        Ok(sampler.zip(record.pending_count.try_into().ok()).map(|(sampler, count)| {
             let plays = PendingPlay { table, recipient: record.creator, first_position: 0, count };
-            for outcome_index in sampler.iter_outcomes(&plays) {
-                record.remaining_counts[usize::from(outcome_index)] -= 1;
-            }
-            record.settled_count += std::mem::take(&mut record.pending_count);
-        }
-        Ok(Verified { height, value: record })
+            sampler.iter_outcomes(&plays).collect()
+        }))
     }
 
     /// Replaces each bound over tied prizes in `builder` with one over its named outcome, if the chain

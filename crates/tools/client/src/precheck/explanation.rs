@@ -111,13 +111,23 @@ pub(super) fn explain_operation_failure(
                 None => format!("account {id} has no recovery key"),
             })
         }
-        _ => ids.into_iter().find_map(|id| match id {
-            RecordId::Account(id) => {
-                (failure == UnknownAccount).then(|| format!("no account has index {id}"))
+        // A series can reserve editions of several collections, and any of them can be the cause.
+        SupplyCapExceeded => {
+            let mut causes = Vec::new();
+            for id in ids {
+                let RecordId::Collection(id) = id else { continue };
+                let cause = explain_collection(failure, requester, id, ledger);
+                causes.extend(cause.filter(|cause| !causes.contains(cause)));
             }
-            RecordId::Item(id) => explain_item(failure, requester, id, ledger),
+            (!causes.is_empty()).then(|| causes.join("; "))
+        }
+        _ => ids.into_iter().find_map(|id| match id {
+            RecordId::Account(id) => (failure == UnknownAccount
+                && ledger.get_account(id).is_none())
+            .then(|| format!("no account has index {id}")),
+            RecordId::Item(id) => explain_item(failure, requester, operation, id, ledger),
             RecordId::Draw(id) => explain_draw(failure, operation, id, ledger),
-            RecordId::Collection(id) => explain_collection(failure, id, ledger),
+            RecordId::Collection(id) => explain_collection(failure, requester, id, ledger),
             RecordId::Asset(_) | RecordId::Table(_) | RecordId::Offer(_) => None,
         }),
     }
@@ -126,14 +136,23 @@ pub(super) fn explain_operation_failure(
 fn explain_item(
     failure: Failure,
     requester: Option<AccountId>,
+    operation: &Operation,
     id: ItemId,
     ledger: &PartialLedger,
 ) -> Option<String> {
     let item = ledger.get_item(id);
     match (failure, item.as_ref().map_or(Owner::Burned, |item| item.owner)) {
         (UnknownItem, Owner::Burned) => Some(describe_unknown_item(id, item.is_some())),
-        // The draw that failed to open has taken its earlier prizes.
+        (NotItemOwner, Owner::Account(owner)) if Some(owner) == requester => None,
+        // Before version 5, the draw that failed to open has taken its earlier prizes.
         (NotItemOwner, Owner::Draw(draw)) if draw.0 >= ledger.get_draw_count() => None,
+        // So has the table that failed to open, in every version.
+        (NotItemOwner, Owner::Table(table))
+            if let Some(MarketOperation::CreateTable(terms)) = operation.get_market_operation()
+                && ledger.get_table(table).is_some_and(|table| *table.terms == *terms) =>
+        {
+            None
+        }
         (NotItemOwner, _) => Some(format!("account {} does not own item {id}", requester?)),
         (ItemNotListed, _) => Some(match item?.listing {
             Some(listing) => format!(
@@ -191,13 +210,17 @@ fn explain_draw(
 
 fn explain_collection(
     failure: Failure,
+    requester: Option<AccountId>,
     id: CollectionId,
     ledger: &PartialLedger,
 ) -> Option<String> {
     let collection = ledger.get_collection(id);
     Some(match failure {
-        UnknownCollection => format!("no collection has index {id}"),
-        NotCollectionIssuer => format!("account {} issues collection {id}", collection?.issuer),
+        UnknownCollection if collection.is_none() => format!("no collection has index {id}"),
+        NotCollectionIssuer => {
+            let issuer = Some(collection?.issuer).filter(|&issuer| Some(issuer) != requester)?;
+            format!("account {issuer} issues collection {id}")
+        }
         SupplyCapExceeded => {
             let Collection { terms, minted_count, .. } = collection?;
             let count = terms.supply_cap - minted_count;

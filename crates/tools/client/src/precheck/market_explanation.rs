@@ -91,6 +91,12 @@ pub(super) fn explain_market_failure(
                 "table {table} cannot reserve its largest prizes for count {count}"
             ));
         }
+        // A new table mints no asset, so only a collection can lack supply.
+        SupplyCapExceeded
+            if let Some(MarketOperation::CreateTable(_)) = operation.get_market_operation() =>
+        {
+            return None;
+        }
         _ => {}
     }
     let mut causes = Vec::new();
@@ -122,7 +128,10 @@ fn explain_asset(
         UnknownAsset if asset.is_none() && id != AssetId::COIN => {
             format!("asset {id} has no record")
         }
-        NotAssetIssuer => format!("account {} issues asset {id}", asset?.issuer),
+        NotAssetIssuer => {
+            let issuer = Some(asset?.issuer).filter(|&issuer| Some(issuer) != requester)?;
+            format!("account {issuer} issues asset {id}")
+        }
         SupplyCapExceeded => {
             let Asset { terms, supply, .. } = asset?;
             let cap = terms.supply_cap.unwrap_or(Amount(u64::MAX));

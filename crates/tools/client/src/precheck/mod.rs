@@ -29,9 +29,10 @@ impl Client {
         Ok(self.find_failure(body, &self.read_precheck_records(body).await?))
     }
 
-    /// Fails with the result of [`Self::predict_failure`], unless a lagging node caused it.
+    /// Fails with the result of [`Self::predict_failure`], unless a lagging node or an unpaid prize
+    /// caused it.
     pub async fn precheck_body(&self, body: &TransactionBody) -> Result<(), ClientError> {
-        let precheck = self.retry_lagging_read(|| async {
+        let precheck = self.retry_precheck(|| async {
             let failure = self.predict_failure(body).await?;
             failure.map_or(Ok(()), |failure| Err(ClientError::WouldFail(failure)))
         });
@@ -91,7 +92,7 @@ impl Client {
         is_simulated: bool,
     ) -> Result<(), ClientError> {
         let body = &transaction.body;
-        let precheck = self.retry_lagging_read(|| async {
+        let precheck = self.retry_precheck(|| async {
             let records = if is_simulated {
                 self.read_precheck_records(body).await?
             } else {
@@ -141,6 +142,35 @@ impl Client {
         .await
     }
 
+    /// Performs [`Self::retry_lagging_read`], and repeats `precheck` once more after the block that
+    /// settles the pending plays, if a prize could remove its failure. No read lists plays by recipient.
+    async fn retry_precheck<F: Future<Output = Result<(), ClientError>>>(
+        &self,
+        precheck: impl Fn() -> F,
+    ) -> Result<(), ClientError> {
+        use Failure::{InsufficientBalance, InsufficientFee, NotItemOwner, UnknownItem};
+
+        let result = self.retry_lagging_read(&precheck).await;
+        let Err(ClientError::WouldFail(PredictedFailure {
+            failure: InsufficientBalance | InsufficientFee | NotItemOwner | UnknownItem,
+            height,
+            ..
+        })) = result
+        else {
+            return result;
+        };
+        let state = self.highest_state.lock().expect("the reads have verified a state");
+        if RootKind::PENDING_PLAYS.find_root(state.get_summary().get_roots()).leaf_count == 0 {
+            return result;
+        }
+        let deadline = Instant::now() + self.pacing.get_pending_timeout(0);
+        while self.get_highest_height() <= height && Instant::now() < deadline {
+            sleep(self.pacing.get_hedge_delay()).await;
+            self.get_state().await?;
+        }
+        precheck().await
+    }
+
     /// Repeats `read` after [`Self::wait_for_current_state`] if a later block could remove its error.
     pub async fn retry_lagging_read<T, F: Future<Output = Result<T, ClientError>>>(
         &self,
@@ -187,12 +217,6 @@ impl Client {
 
     /// Runs `body` on `records`, in the block after the highest verified state.
     fn find_failure(&self, body: &TransactionBody, records: &Records) -> Option<PredictedFailure> {
-        // The next block first settles the pending plays, and releases what they have reserved.
-        let records = &mut records.clone();
-        let tables = records.market.tables.values_mut();
-        tables
-            .filter(|table| table.terms.kind == TableKind::FixedOdds)
-            .for_each(|table| table.pending_count = 0);
         let state = self.highest_state.lock().expect("the reads have verified a state");
         let quote = self.create_quote(&state);
         let times = BlockTimes {

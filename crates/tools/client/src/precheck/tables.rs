@@ -13,12 +13,57 @@ const MAX_SCANNED_TABLE_COUNT: u64 = 64;
 const MAX_RESERVED_COUNT: u64 = 1 << 48;
 
 impl Client {
-    /// Performs [`Self::get_named_records`], with the stock that each series has in the next block,
-    /// with the series that reserve editions which `body` mints, and without replaceable grants.
+    /// Performs [`Self::read_reserved_records`], and settles the pending plays of fixed odds, as the
+    /// next block does first.
     pub(super) async fn read_precheck_records(
         &self,
         body: &TransactionBody,
     ) -> Result<Records, ClientError> {
+        let mut records = self.read_reserved_records(body).await?;
+        let ids = Vec::from_iter(records.market.tables.iter().filter_map(|(&id, table)| {
+            (table.terms.kind == TableKind::FixedOdds && table.pending_count > 0).then_some(id)
+        }));
+        // The plays have reserved their largest prizes, so their outcomes matter only if that fails.
+        let is_near_cap = !ids.is_empty()
+            && (self.find_failure(body, &records))
+                .is_some_and(|prediction| prediction.failure == Failure::SupplyCapExceeded);
+        for id in ids {
+            records.market.tables.entry(id).and_modify(|table| table.pending_count = 0);
+            if is_near_cap {
+                self.mint_pending_prizes(id, &mut records).await?;
+            }
+        }
+        Ok(records)
+    }
+
+    /// Adds the prizes of the pending plays of the fixed odds `id` to their sources in `records`.
+    async fn mint_pending_prizes(
+        &self,
+        id: TableId,
+        records: &mut Records,
+    ) -> Result<(), ClientError> {
+        // This read follows those of the sources, so they include none of these prizes.
+        let table = self.get_prize_table(id).await?;
+        for outcome_index in self.sample_pending_outcomes(id, &table).await?.unwrap_or_default() {
+            match table.value.terms.outcomes[usize::from(outcome_index)].prize {
+                TablePrize::Amount { asset, amount } => {
+                    (records.market.assets.entry(asset)).and_modify(|asset| {
+                        asset.supply.0 = asset.supply.0.saturating_add(amount.0)
+                    });
+                }
+                TablePrize::Edition(collection) => {
+                    (records.collections.entry(collection))
+                        .and_modify(|collection| collection.minted_count += 1);
+                }
+                TablePrize::Nothing | TablePrize::Item(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Performs [`Self::get_named_records`], with the stock that each series has in the next block,
+    /// with the series that reserve editions which `body` mints, and without replaceable grants.
+    async fn read_reserved_records(&self, body: &TransactionBody) -> Result<Records, ClientError> {
         let mut records = self.get_named_records(body).await?;
         self.discount_expired_grants(body, &mut records).await;
         for operation in body.iter_operations() {

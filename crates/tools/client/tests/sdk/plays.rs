@@ -1,8 +1,10 @@
 //! What a purchase of plays signs, and what a client knows about a table's reservations.
 
+use std::time::Duration;
+
 use dervanta_client::{
-    Client, compute_request_hash, create_play_request, find_top_prize, list_tied_prizes,
-    require_top_prizes,
+    Client, ClientError, compute_effects, compute_request_hash, create_play_request,
+    find_top_prize, list_tied_prizes, require_top_prizes,
 };
 use dervanta_ledger_fixture::market::*;
 use dervanta_types::*;
@@ -83,6 +85,105 @@ async fn precheck_blames_the_prize_and_not_the_asset_of_the_price() {
     }
 }
 
+#[tokio::test]
+async fn precheck_blames_the_faulty_record_among_several() {
+    use TablePrize::{Edition, Item};
+
+    let chain = create_chain(600_000);
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    for operation in [
+        build_asset(None),
+        build_royalty_collection(9, 0),
+        build_royalty_collection(1, 0),
+        build_editions(0, 1, 1),
+        build_editions(0, 1, 2),
+    ] {
+        execute_operation(&chain, &client, operation).await;
+    }
+    let foreign_collection =
+        client.sign_operation(&create_signer(2), build_royalty_collection(9, 0)).await.unwrap();
+    chain.lock().produce_block(&[foreign_collection]);
+    let build_series = |first, second, weight| {
+        build_table(TableKind::Series, (1, 1), &[(1, first), (weight, second)])
+    };
+    let draw = Operation::CreateDraw(Box::new(DrawTerms {
+        name: "Draw".into(),
+        ticket_price: Amount(1),
+        ticket_cap: 9,
+        close_time_ms: client.get_quote().await.unwrap().timestamp_ms + 3_600_000,
+        prizes: [0, 1].map(|id| Prize::Item(ItemId(id))).into(),
+    }));
+    for (operation, expected) in [
+        (draw, "account 1 does not own item 1"),
+        (build_series(Item(ItemId(0)), Item(ItemId(1)), 1), "account 1 does not own item 1"),
+        (build_series(EDITION, Edition(CollectionId(7)), 1), "no collection has index 7"),
+        (build_series(EDITION, Edition(CollectionId(2)), 1), "account 2 issues collection 2"),
+        (build_series(EDITION, Edition(CollectionId(1)), 2), "collection 1 can mint 1 more"),
+    ] {
+        let mut builder = dervanta_client::TransactionBuilder::new(AccountId(1), operation);
+        for key in builder.list_versioned_records() {
+            let PreconditionKey::Item(id) = key else { continue };
+            builder =
+                builder.with_item_version(id, client.get_item(id).await.unwrap().value.version);
+        }
+        let body = client.prepare_transaction(builder).await.unwrap().body;
+        let message = client.predict_failure(&body).await.unwrap().unwrap().message;
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn precheck_counts_what_the_pending_plays_of_fixed_odds_have_won() {
+    // The first play wins, except with a probability of 2^-31, or loses likewise.
+    for (prize, is_won) in [EDITION, build_amount_prize(1, 1)]
+        .into_iter()
+        .flat_map(|prize| [(prize, true), (prize, false)])
+    {
+        let chain = create_chain(600_000);
+        let client = connect_client(&chain, &[Fault::Honest]).await;
+        let weights = if is_won { [1 << 31, 1] } else { [1, 1 << 31] };
+        let outcomes = [(weights[0], prize), (weights[1], TablePrize::Nothing)];
+        let play = build_play(0, 1, (0, 1), 1);
+        for operation in [
+            build_asset(Some(1)),
+            build_royalty_collection(1, 0),
+            build_table(TableKind::FixedOdds, (0, 1), &outcomes),
+            play.clone(),
+        ] {
+            execute_operation(&chain, &client, operation).await;
+        }
+        chain.lock().produce_beacon();
+        let body = client.sign_operation(&create_signer(1), play.clone()).await.unwrap().body;
+        let prediction = client.predict_failure(&body).await.unwrap().map(|cause| cause.failure);
+        assert_eq!(prediction, is_won.then_some(Failure::SupplyCapExceeded), "{prize:?}");
+        assert_eq!(
+            prediction,
+            get_failure(execute_operation(&chain, &client, play).await.1.outcome)
+        );
+    }
+}
+
+#[tokio::test]
+async fn precheck_refuses_no_payment_with_the_prize_of_a_pending_play() {
+    let chain = create_chain(600_000);
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let table = build_table(TableKind::FixedOdds, (0, 1), &[(1, build_amount_prize(1, 100))]);
+    for operation in [build_asset(None), table, build_play(0, 1, (0, 1), 1)] {
+        execute_operation(&chain, &client, operation).await;
+    }
+    let precheck_burn = async |amount| {
+        let burn = client.sign_operation(&create_signer(1), build_asset_burn(1, amount)).await;
+        client.precheck_body(&burn.unwrap().body).await
+    };
+    let mut precheck = std::pin::pin!(precheck_burn(100));
+    // No result is correct before the settlement, so this timeout cannot fail a correct client.
+    let early_result = tokio::time::timeout(Duration::from_secs(3), &mut precheck).await;
+    assert!(early_result.is_err(), "{early_result:?}");
+    chain.lock().produce_block(&[]);
+    assert_eq!(precheck.await, Ok(()));
+    assert!(matches!(precheck_burn(101).await, Err(ClientError::WouldFail(_))));
+}
+
 /// Returns the predicted failure of a mint that the series after `other_count` tables prevents.
 async fn predict_reserved_mint(other_count: usize) -> Option<Failure> {
     let chain = create_chain(600_000);
@@ -161,6 +262,24 @@ fn purchase_protects_all_tied_top_prizes() {
     assert_eq!(require_top_prizes(&table, ProtocolVersion::V4), find_top_prize(&table));
     table.remaining_counts[2] = 0;
     assert_eq!(require_top_prizes(&table, ProtocolVersion::V5), find_top_prize(&table));
+}
+
+#[test]
+fn play_among_tied_prizes_has_a_known_effect() {
+    let request = create_play_request(TableId(0), &create_tied_table(), 1, AccountId(1));
+    assert!(request.min_stock.unwrap().covers_ties());
+    let compute_change = |min_stock| {
+        let body = TransactionBody {
+            sender: AccountId(1),
+            expiry: Height(1),
+            salt: 0,
+            max_fee: Some(Amount(1000)),
+            operation: MarketOperation::Play(PlayRequest { min_stock, ..request }).into(),
+            extensions: Default::default(),
+        };
+        compute_effects(&body, &Default::default()).remove(0).change.unwrap()
+    };
+    assert_eq!(compute_change(request.min_stock), compute_change(None));
 }
 
 #[tokio::test]
