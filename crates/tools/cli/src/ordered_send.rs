@@ -69,7 +69,10 @@ impl OrderedSendArguments {
             Err(ClientError::ChannelStopped { number, failure, .. }) => {
                 (fields["number"], fields["failure"]) = (json!(number), json!(failure));
             }
-            Err(ClientError::ListMismatch { number, .. }) => fields["number"] = json!(number),
+            Err(
+                ClientError::ListMismatch { number, .. }
+                | ClientError::NumberPending { number, .. },
+            ) => fields["number"] = json!(number),
             _ => {}
         }
         options.print_result(&fields)?;

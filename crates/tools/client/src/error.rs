@@ -258,6 +258,11 @@ pub enum ClientError {
          of channel {channel}, which has applied; an applied entry must keep its content and its index"
     )]
     ListMismatch { index: usize, channel: ChannelId, number: u64 },
+    #[error(
+        "transaction {index} of the list is not the one that this wallet has signed as number {number} \
+         of channel {channel}, which can apply until height {expiry}; restore the entry, or wait"
+    )]
+    NumberPending { index: usize, channel: ChannelId, number: u64, expiry: Height },
     #[error("number {number} of channel {channel} failed, so no later one has applied: {failure}")]
     ChannelStopped { channel: ChannelId, number: u64, failure: Failure },
     #[error(

@@ -16,7 +16,8 @@ use crate::read::is_transient;
 use crate::send::{Chunking, MAX_CHUNK_BYTES};
 use crate::signing_log::{NumberRecord, NumberStatus};
 use crate::{
-    Client, ClientError, Execution, SendEvent, SendOptions, SendOutcome, Signer, TransactionBuilder,
+    Client, ClientError, Execution, SendEvent, SendOptions, SendOutcome, Signer,
+    TransactionBuilder, Verified,
 };
 
 /// Maximum number of channel numbers whose records are in memory at once.
@@ -40,7 +41,8 @@ impl Client {
     /// After an error or a crash, call it again with the same arguments. **A number must always stand
     /// for the same transaction,** so never remove one from the list: replace it, as with a transfer
     /// of 0 coins to the sender. It fails with [`ClientError::ListMismatch`] if the signer's
-    /// [log](crate::SigningLog) has another transaction for a number that has applied.
+    /// [log](crate::SigningLog) has another transaction for a number that has applied, and with
+    /// [`ClientError::NumberPending`] if one can still apply.
     ///
     /// Calls `on_applied` once for each index in ascending order, up to any error. It gets `None` if
     /// another call has applied that number. Only [`ClientError::ChannelStopped`] proves that no
@@ -106,7 +108,7 @@ impl OrderedSender<'_> {
         on_applied: &mut impl FnMut(usize, Option<Execution>),
     ) -> Result<(), ClientError> {
         let client = self.client;
-        let next_index = self.read_next_index().await?;
+        let (next_index, read_height) = self.read_next_index().await?;
         self.report_numbers(next_index, on_applied).await?;
         if self.start_index == self.builders.len() {
             return Ok(());
@@ -124,6 +126,7 @@ impl OrderedSender<'_> {
         let balance = account.await?.value.balance;
         let mut transactions =
             self.sign_window(self.start_index, self.window_length, balance).await?;
+        self.check_pending_numbers(transactions.len(), read_height).await?;
         // Otherwise a wrong key or an empty account would show only at the expiry.
         if !self.has_progress || transactions.len() == 1 {
             self.obstacle = self.precheck_window(&mut transactions).await?;
@@ -215,6 +218,41 @@ impl OrderedSender<'_> {
         Ok(())
     }
 
+    /// Fails if another transaction can take one of the next `count` numbers, which were unused at
+    /// `read_height`. The later entries would then apply without that one.
+    async fn check_pending_numbers(
+        &self,
+        count: usize,
+        read_height: Height,
+    ) -> Result<(), ClientError> {
+        let ChannelPosition { channel, first_number } = self.position;
+        let records = self.signer.log.load_numbers(
+            &self.client.config.chain_id,
+            (self.signer.get_account(), channel),
+            self.get_number(self.start_index)..self.get_number(self.start_index + count),
+        );
+        for (number, records) in records {
+            let index = (number - first_number) as usize;
+            for NumberRecord { id, expiry, request_hash, status } in records {
+                if status != NumberStatus::Signed
+                    || expiry <= read_height
+                    || request_hash == self.builders[index].compute_request_hash()
+                {
+                    continue;
+                }
+                match self.client.get_receipt(id, Some(expiry)).await {
+                    Ok(receipt) if matches!(receipt.value, Outcome::Failed(_)) => {}
+                    Ok(_) => return Err(ClientError::ListMismatch { index, channel, number }),
+                    Err(ClientError::Exhausted { error, .. }) if error.is_missing_data() => {
+                        return Err(ClientError::NumberPending { index, channel, number, expiry });
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether the entry at `index` is what has applied among the `records` of its number.
     async fn is_applied_entry(
         &self,
@@ -264,17 +302,18 @@ impl OrderedSender<'_> {
         })
     }
 
-    /// The read includes the block of every receipt that the client has verified.
-    async fn read_next_index(&self) -> Result<usize, ClientError> {
+    /// Also returns the height of the read, which includes every receipt that the client has verified.
+    async fn read_next_index(&self) -> Result<(usize, Height), ClientError> {
         let ChannelPosition { channel, first_number } = self.position;
         let read_count = || async {
-            let channels = self.client.get_channels(self.signer.get_account()).await?.value;
+            let Verified { height, value: channels } =
+                self.client.get_channels(self.signer.get_account()).await?;
             let next_number = channels.get_next_number(channel);
             let gap = ClientError::ChannelGap { channel, next_number, first_number };
-            next_number.checked_sub(first_number).ok_or(gap)
+            Ok((next_number.checked_sub(first_number).ok_or(gap)?, height))
         };
-        let applied_count = self.client.retry_lagging_read(read_count).await?;
-        Ok(applied_count.min(self.builders.len() as u64) as usize)
+        let (applied_count, height) = self.client.retry_lagging_read(read_count).await?;
+        Ok((applied_count.min(self.builders.len() as u64) as usize, height))
     }
 
     /// Reads the item versions that the builders at `indices` lack. Returns the leading indices whose

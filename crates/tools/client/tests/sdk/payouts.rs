@@ -308,11 +308,29 @@ async fn refuses_a_list_whose_applied_entries_have_changed() {
 }
 
 #[tokio::test]
+async fn sends_no_list_while_another_entry_can_take_one_of_its_numbers() {
+    let (chain, signer) = (create_chain(60_000), create_signer(1));
+    let [original, replacement] = [[1, 2, 4], [1, 8, 4]].map(build_payouts);
+    let window = intercept_window(&chain, send_signed_payouts(&chain, &signer, &original)).await;
+    let (channel, expiry) = (POSITION.channel, window[0].body.expiry);
+    let error = ClientError::NumberPending { index: 1, channel, number: 1, expiry };
+    assert_eq!(send_signed_payouts(&chain, &signer, &replacement).await, (Err(error), 0));
+    assert!(chain.lock().pending.is_empty());
+
+    while chain.lock().get_height() < expiry {
+        chain.lock().produce_block(&[]);
+    }
+    let window = intercept_window(&chain, send_signed_payouts(&chain, &signer, &replacement)).await;
+    assert_eq!(window.len(), 3);
+}
+
+#[tokio::test]
 async fn receipt_decides_between_two_entries_that_were_signed_for_one_number() {
     let (chain, signer) = (create_chain(60_000), create_signer(1));
     let [original, replacement] = [1, 2].map(|amount| build_payouts([amount]));
     let window = intercept_window(&chain, send_signed_payouts(&chain, &signer, &original)).await;
-    intercept_window(&chain, send_signed_payouts(&chain, &signer, &replacement)).await;
+    let builder = replacement[0].clone().with_channel_number(POSITION.channel, 0);
+    connect_client(&chain, &[Fault::Honest]).await.sign_builder(&signer, builder).await.unwrap();
     chain.lock().produce_block(&window);
     assert_eq!(send_signed_payouts(&chain, &signer, &replacement).await, (create_mismatch(0), 0));
     assert_eq!(send_signed_payouts(&chain, &signer, &original).await, (Ok(()), 1));
