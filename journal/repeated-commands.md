@@ -26,3 +26,9 @@ A model testing the clients paid twice with `transaction group` of a transfer an
 Both now test against `web/explorer/test/repeat-vectors.json`: each integer of each paying or creating operation is changed, and only the derived ones may leave the request equal. `vectors_classify_every_operation` fails for a new operation that the file lacks. `repeated_group_with_an_item_version_pays_once` runs the command.
 
 The creation of a draw or a table with item prizes now costs two syncs too. The explorer asks once more if a player creates an equal grant after a revocation.
+
+## After a relaunch
+
+A model testing the operator's tools killed a transfer that applied in a chain's last blocks, and repeated it on the relaunched chain. It paid twice, because the files are kept by chain ID.
+
+A command now also reads the directories of the genesis's `previous_chains`, and refuses until `resend` or `receipt` has shown the outcome from an archive. It does not look that up itself, since a payment takes no `--previous-endpoint`. Without an archive, the error names the file to delete. The test is `repeated_payment_waits_for_its_outcome_on_the_replaced_chain`.

@@ -8,11 +8,12 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use dervanta_client::{
     Client, SendOptions, SendOutcome, compute_request_hash, create_state_directory,
     format_transaction, get_state_directory, load_transaction,
 };
+use dervanta_types::encoding::encode;
 use dervanta_types::*;
 
 use crate::options::GlobalOptions;
@@ -59,6 +60,7 @@ pub fn remove_pending_send(options: &GlobalOptions, chain_id: &ChainId, id: Tran
 }
 
 /// Returns the transaction of an ended command with the request of `body`, unless it has no effect.
+/// It fails if that belongs to a replaced chain, since only an archive of that chain has its outcome.
 pub async fn find_unreported_send(
     options: &GlobalOptions,
     client: &Client,
@@ -67,12 +69,19 @@ pub async fn find_unreported_send(
     let (Some(prefix), chain_id) = (format_prefix(body), client.get_chain_id()) else {
         return Ok(None);
     };
-    for path in list_files(options, &chain_id, |name| name.starts_with(&prefix)) {
-        if !is_abandoned(&path) {
-            continue;
+    for PreviousChain { chain_id, .. } in &client.get_genesis().previous_chains {
+        if let Some((path, transaction)) = load_abandoned_sends(options, chain_id, &prefix)?.pop() {
+            bail!(
+                "nothing was sent, because an equal command has sent transaction {} to the replaced \
+                 chain {chain_id}, where it may have applied. Without an archive of that chain, \
+                 check the accounts and delete {path:?}. Otherwise, get its outcome with: dervanta \
+                 resend {chain_id}:{} --previous-endpoint URL",
+                transaction.body.compute_id(chain_id),
+                hex::encode(encode(&transaction))
+            );
         }
-        let transaction =
-            load_transaction(&path, &chain_id).with_context(|| format!("cannot read {path:?}"))?;
+    }
+    for (_, transaction) in load_abandoned_sends(options, &chain_id, &prefix)? {
         let (id, expiry) = (transaction.body.compute_id(&chain_id), transaction.body.expiry);
         let outcome = if client.get_highest_height() >= expiry {
             let options = SendOptions { timeout: PROOF_TIMEOUT, first_endpoint_index: None };
@@ -92,6 +101,22 @@ pub async fn find_unreported_send(
         }
     }
     Ok(None)
+}
+
+/// Returns the paths that start with `prefix` and whose commands have ended, with their transactions.
+fn load_abandoned_sends(
+    options: &GlobalOptions,
+    chain_id: &ChainId,
+    prefix: &str,
+) -> Result<Vec<(PathBuf, Transaction)>> {
+    let paths = list_files(options, chain_id, |name| name.starts_with(prefix)).into_iter();
+    (paths.filter(|path| is_abandoned(path)))
+        .map(|path| {
+            let transaction = load_transaction(&path, chain_id)
+                .with_context(|| format!("cannot read {path:?}"))?;
+            Ok((path, transaction))
+        })
+        .collect()
 }
 
 /// A command that reports an outcome removes its file before it releases the lock.

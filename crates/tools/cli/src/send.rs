@@ -50,7 +50,8 @@ impl WaitOptions {
         cause: Option<Cause>,
     ) -> Result<()> {
         let result = self.report_with_results(options, client, signed, outcome, cause).await;
-        finish_report(options, client, signed.1.body.compute_id(&client.get_chain_id()), result)
+        let chain_id = client.get_chain_id();
+        finish_report(options, &chain_id, signed.1.body.compute_id(&chain_id), result)
     }
 
     /// Prints `outcome` together with the results of the plays that it has bought.
@@ -121,7 +122,7 @@ async fn wait_for_interrupt() -> std::io::Result<()> {
 /// equal command is a new payment.
 fn finish_report(
     options: &GlobalOptions,
-    client: &Client,
+    chain_id: &ChainId,
     id: TransactionId,
     result: Result<()>,
 ) -> Result<()> {
@@ -130,7 +131,7 @@ fn finish_report(
     if result.as_ref().err().is_none_or(|error| {
         matches!(error.downcast_ref(), Some(Receipt(_) | Refused(_) | Expired | LostResult))
     }) {
-        remove_pending_send(options, &client.get_chain_id(), id);
+        remove_pending_send(options, chain_id, id);
     }
     result
 }
@@ -246,12 +247,15 @@ impl ResendOptions {
     pub async fn run_command(self, options: &GlobalOptions) -> Result<()> {
         if let Some(previous) = options.connect_previous_chain(self.transaction.0).await? {
             let (chain_id, Transaction { body, .. }) = self.transaction;
-            let id = body.compute_id(&chain_id.context("--previous-endpoint needs CHAIN_ID:HEX")?);
+            let chain_id = chain_id.context("--previous-endpoint needs CHAIN_ID:HEX")?;
+            let id = body.compute_id(&chain_id);
             let outcome = match previous.get_receipt(id, body.expiry).await? {
                 Some(receipt) => describe_receipt(receipt.height, receipt.value),
                 None => (json!({ "status": "expired" }), Some(Failure::Expired)),
             };
-            return print_outcome(options, json!({ "id": id, "expiry": body.expiry }), outcome);
+            let result =
+                print_outcome(options, json!({ "id": id, "expiry": body.expiry }), outcome);
+            return finish_report(options, &chain_id, id, result);
         }
         let (client, (signed_chain_id, transaction)) =
             (options.connect_client().await?, self.transaction);
@@ -306,7 +310,9 @@ impl ReceiptOptions {
                 }
                 Err(error) => return Err(error.into()),
             };
-            return print_outcome(options, json!({ "id": self.id, "chain_id": chain_id }), outcome);
+            let result =
+                print_outcome(options, json!({ "id": self.id, "chain_id": chain_id }), outcome);
+            return finish_report(options, &chain_id, self.id, result);
         }
         let (client, key) = (options.connect_client().await?, json!({ "id": self.id }));
         let error = match client.get_receipt_with_fee(self.id, self.expiry).await {
@@ -314,7 +320,7 @@ impl ReceiptOptions {
                 let outcome = describe_receipt(receipt.height, receipt.value);
                 return finish_report(
                     options,
-                    &client,
+                    &client.get_chain_id(),
                     self.id,
                     print_outcome(options, key, outcome),
                 );

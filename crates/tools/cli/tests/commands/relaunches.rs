@@ -1,4 +1,4 @@
-//! Lookups of a transaction after two relaunches.
+//! Lookups and repetitions of a transaction after relaunches.
 
 use dervanta_mock_node::{self as mock, Fault, MockChain, SharedChain};
 use dervanta_types::clock::get_unix_time_ms;
@@ -54,4 +54,40 @@ fn reports_an_absence_only_if_every_replaced_chain_proves_it() {
     assert_eq!(look_up(first_id, &urls, 0)["chain_id"], first_end.chain_id.to_string());
     assert_eq!(look_up(third_id, &urls, 0)["status"], "applied");
     assert_eq!(look_up(TransactionId([1; 32]), &urls, 8)["status"], "absent");
+}
+
+#[test]
+fn repeated_payment_waits_for_its_outcome_on_the_replaced_chain() {
+    const PAYMENT: &str = "transfer 2 10 --valid-for 1m --timeout 100ms";
+
+    for (command, is_applied) in [("resend", true), ("receipt", true), ("resend", false)] {
+        let (first, _) = create_chain(&[]);
+        let mut fixture = Fixture::with_chain(first.clone());
+        let result = fixture.run_json(PAYMENT, 4);
+        let bytes = result["transaction"].as_str().unwrap();
+        let payment = Transaction::from_bytes(&hex::decode(bytes).unwrap()).unwrap();
+        let expiry = payment.body.expiry;
+        first.lock().pending.clear();
+        first.lock().produce_block(&Vec::from_iter(is_applied.then_some(payment)));
+        while first.lock().get_height() <= expiry {
+            first.lock().produce_block(&[]);
+        }
+        let end = describe_end(&first.lock());
+        fixture.chain = create_chain(&[end]).0;
+        let endpoint = fixture.start_node(Fault::Honest);
+        let archive_url = std::mem::replace(&mut fixture.endpoint, endpoint);
+
+        let resend = format!("resend {}:{bytes}", end.chain_id);
+        fixture.assert_error(PAYMENT, 1, &resend);
+        assert!(fixture.chain.lock().pending.is_empty());
+        let lookup = match command {
+            "resend" => resend,
+            _ => {
+                format!("receipt {} --expiry {}", result["id"].as_str().unwrap(), result["expiry"])
+            }
+        };
+        let exit_code = if is_applied { 0 } else { 7 };
+        fixture.run_command(&format!("{lookup} --previous-endpoint {archive_url}"), exit_code);
+        assert_ne!(fixture.run_json(PAYMENT, 4)["id"], result["id"]);
+    }
 }
