@@ -143,7 +143,10 @@ test('item prizes have a surcharge, which leaves the maximum fee of a salted cal
       fixedPrices,
     });
   expect(quoteDraw(5).fee - quoteDraw(4).fee).toBe(99n);
-  expect(quoteDraw(5, PRICES).maxFee).toBe(quoteDraw(4).maxFee);
+  // Version 5 can activate while the transaction is pending.
+  expect(quoteDraw(4).maxFee).toBe(quoteDraw(5).maxFee);
+  // This is the default maximum of the SDK of version 4.
+  expect(quoteDraw(5, PRICES).maxFee).toBe(5836n);
   const { fee, maxFee } = quoteDraw(5, { spaceUnit: 1n, stateByte: 0n });
   expect(maxFee).toBeGreaterThan(fee);
 });

@@ -139,7 +139,7 @@ impl Quote {
     /// Returns the fee that `body` pays if the next block applies it. For a ticket purchase this is an
     /// upper bound, and [`Self::compute_exact_fee`] takes the draw into account.
     pub fn compute_fee(&self, body: &TransactionBody) -> Amount {
-        self.prices.compute_fee(&self.measure_usage(body))
+        self.prices.compute_fee(&self.measure_usage(self.version, body))
     }
 
     /// Performs [`Self::compute_fee`] with the existing `draws` of which `body` buys tickets.
@@ -154,7 +154,7 @@ impl Quote {
         self.prices.compute_fee(&Usage {
             ticket_bytes,
             metered_bytes: 0,
-            ..self.measure_usage(body)
+            ..self.measure_usage(self.version, body)
         })
     }
 
@@ -162,7 +162,9 @@ impl Quote {
     pub fn compute_max_fee(&self, body: &TransactionBody) -> Amount {
         let space_unit = Amount(self.prices.space_unit.0.saturating_mul(SPACE_PRICE_MARGIN));
         let state_byte = Amount(self.prices.state_byte.0.saturating_mul(STATE_PRICE_MARGIN));
-        Prices { space_unit, state_byte }.compute_fee(&self.measure_usage(body))
+        // A later version can activate before the inclusion, and add a surcharge.
+        let usage = self.measure_usage(ProtocolVersion::LATEST, body);
+        Prices { space_unit, state_byte }.compute_fee(&usage)
     }
 
     /// Returns a body with a new ID and the default maximum fee.
@@ -190,9 +192,9 @@ impl Quote {
         body
     }
 
-    fn measure_usage(&self, body: &TransactionBody) -> Usage {
+    fn measure_usage(&self, version: ProtocolVersion, body: &TransactionBody) -> Usage {
         let metered_bytes = body.measure_metered_bytes(|id| self.known_tables.find_terms(id));
-        let usage = body.measure_usage(&self.parameters, self.version, self.height.get_next());
+        let usage = body.measure_usage(&self.parameters, version, self.height.get_next());
         Usage { metered_bytes, ..usage }
     }
 }

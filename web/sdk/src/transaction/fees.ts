@@ -111,7 +111,12 @@ export function quoteBody(
     ? computeFixedMaxFee(body, context.roundIntervalMs, context.fixedPrices)
     : computeFee(
         { ...body, maxFee: MAX_U64 },
-        { ...context, prices: addPriceMargins(context.prices) },
+        // A later version can activate before the inclusion, and add a surcharge.
+        {
+          ...context,
+          prices: addPriceMargins(context.prices),
+          protocolVersion: LATEST_PROTOCOL_VERSION,
+        },
         getMaxMeteredBytes(body, context.knownTables),
       );
   return {

@@ -322,7 +322,7 @@ async fn play_among_tied_prizes_applies_in_both_versions() {
 
 #[tokio::test]
 async fn quote_has_the_surcharge_for_item_prizes_only_in_version_5() {
-    let mut fees = Vec::new();
+    let (mut fees, mut max_fees) = (Vec::new(), Vec::new());
     for version in [4, 5] {
         let chain = create_chain(600_000);
         chain.lock().version = version;
@@ -338,8 +338,11 @@ async fn quote_has_the_surcharge_for_item_prizes_only_in_version_5() {
         let (_, receipt) = execute_operation(&chain, &client, draw).await;
         assert_eq!((get_failure(receipt.outcome), receipt.fee), (None, Some(fee)));
         fees.push(fee.0);
+        max_fees.push(body.max_fee);
     }
     assert_eq!(fees[1] - fees[0], 63);
+    // Version 5 can activate while the transaction is pending.
+    assert_eq!(max_fees[0], max_fees[1]);
 }
 
 #[tokio::test]
