@@ -23,6 +23,10 @@ The margin is a hundredth of the set, since 10,000 validators with exactly a quo
 
 **Cost.** An epoch end with a queued exit or join reads each validator's last vote, up to three times. A node that awaits its join sends a heartbeat in each half epoch. A validator that sends only heartbeats can now be ejected.
 
+**A joiner that could not vote.** A model testing the operator's tools bonded a node with a mistaken checkpoint while one of four validators was down. It sent heartbeats, joined, and halted the chain. A node outside the set now sends none while a checkpoint is pending: `joiner_sends_no_heartbeat_while_a_checkpoint_is_pending`. An exited validator in that state signs no shares either, and now pays the ejection penalty after an hour.
+
+A faulty joiner, which includes one with a wrong clock, can still send heartbeats and then not vote. No proof before its join binds it afterwards. It halts the chain only if the faults then exceed 30% of the new set.
+
 **Open.** A set is fixed an epoch ahead, so an outage that starts in that epoch, or since the last sample, meets the set after an exit: `known_issue_exit_removes_the_quorum_early_in_an_outage`.
 
 No rule can remove that window. Seven validators tolerate two crashes, and six only one. If the exit is ever admitted, some last vote makes it irrevocable, and two validators can crash right after it. Up to then the execution equals a healthy one. A bound on the net change cannot help, since the change is one. Those two are over 30% of the new set. Counting two exits in a row, crashes of 30% of the old set can halt the new one only for sets of 7, 8, 10, 11, 14, 17 and 20.

@@ -108,7 +108,9 @@ impl Replica {
     fn replace_heartbeat(&mut self, operation: ValidatorOperation) -> bool {
         let now = self.env.clock.get_time();
         let is_recent = |(_, renewal_time)| now < renewal_time;
-        if self.round.has_heartbeat || self.heartbeat.is_some_and(is_recent) {
+        // The chain admits a joiner on its heartbeat, so one that could not vote sends none.
+        let is_withheld = self.is_checkpoint_pending && !self.is_member();
+        if is_withheld || self.round.has_heartbeat || self.heartbeat.is_some_and(is_recent) {
             return false;
         }
         self.withdraw_heartbeat();

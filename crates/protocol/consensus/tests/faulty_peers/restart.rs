@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::*;
+use dervanta_lanes::LaneRequest;
 use dervanta_types::api::Participation;
 use dervanta_types::*;
 
@@ -84,6 +85,22 @@ fn pending_checkpoint_prevents_the_fallback_and_leaves_no_record() {
     assert_eq!(host.replica.get_safety_state().to_records(), safety);
     host.replica.set_checkpoint_pending(false);
     assert_eq!(measure_fallback_delay(&mut host, |_| {}), Some(0));
+}
+
+/// The chain admits a joiner on its heartbeat, and this one could not vote afterwards.
+#[test]
+fn joiner_sends_no_heartbeat_while_a_checkpoint_is_pending() {
+    let mut host = Host::start_after(ValidatorId(VALIDATOR_COUNT), PARENT_HEIGHT);
+    for is_pending in [true, false] {
+        // The heartbeat of the start is then old enough to be replaced.
+        host.poll_after(Duration::from_secs(60));
+        host.replica.set_checkpoint_pending(is_pending);
+        host.start_next_height();
+        host.deliver_input(Input::HeartbeatRequested);
+        let is_submission =
+            |action: &Action| matches!(action, Action::Lane(LaneRequest::Submit(_)));
+        assert_eq!(host.poll_after(STEP).iter().any(is_submission), !is_pending);
+    }
 }
 
 /// Returns a proof of `height` by its commit certificate, and one by its state certificate.
