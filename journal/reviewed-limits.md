@@ -51,3 +51,13 @@ These were reviewed in the code and the manual.
 - **After a loss of its data, a node's status and its `allow_stale` reads state a lower height.** They are true at that height, and `min_height` excludes them. The record of a higher height would be lost with the same disk.
 - **A node answers 503 for records between a snapshot's installation and the next certificate, and a block without a state certificate stays `pending` in a pause.** A client can verify only a state certificate, so both withhold an answer and give no false one. A proof by the commit certificate would be a new capability.
 - **A node that needs a checkpoint names no waiting step and no absent group member.** It may not follow consensus, so it has neither the beacon nor the view. It counts the validators that can vote, and any of those has the rest.
+
+## Time
+
+- **A quorum's clock error that outlasts the hold is irreversible.** Its blocks, and each node's monotonic clock, equal those after a pause of all virtual machines, where draws must close eventually. So [no protocol can cover it](confirmed-time.md), and it is an assumption.
+- **A new chain whose genesis has expired confirms its first timestamp.** It has no draw or expiring record yet, so an error only halts it until that time, or until a new launch. A relaunch holds that jump. This was not shown on processes.
+- **A time daemon that only slews leaves a resumed virtual machine faulty.** A slow clock equals a correct one beside validators that are ahead, so the node cannot correct it. Its diagnosis names the error, and a step takes effect without a restart. Checking the daemon's configuration would be a new capability. This was reviewed in the code.
+- **An entry node that is faulty, or slow during a stall, sells for up to a minute after the close.** Real processes [showed 35 s](confirmed-time.md). No other node can know when a purchase was accepted, and refusing late ones dropped the delayed ones that must count. The promised minute holds, and the deciding beacon does not exist yet.
+- **Faulty validators can delay a draw by 10 s, with a standby term or a backlog flag.** The delay does not add up, and changes no ticket's chance. A block cannot tell that from real congestion, in which accepted purchases need the time. This was reviewed in the code.
+- **Draws close late for an hour after a launch, an upgrade from version 3, or a pause with too few witnesses.** Ten processes showed that with three witnesses, and the attestation with four. That is the promised bound, and [no rule can do better](attested-pauses.md).
+- **Thousands of accounts with cheap draws can delay another draw's closing.** The promise covers one creator's backlog, which [real processes confirmed](closing-in-turns.md). A waiting draw sells nothing, and every wait ends. Any order has such a case, since a block's work is bounded.
