@@ -36,6 +36,9 @@ const MAX_CROWDING_PERIOD_COUNT: u32 = 3;
 /// A backlog of more windows than this is limited even if the lanes are not full. A node forwards
 /// that much in one round.
 const MAX_UNLIMITED_WINDOW_COUNT: usize = 2;
+/// Refused retries prolong the limit for this time after an overload, which is twice the default
+/// timeout of a send. Any client can cause a refusal, so they must not prolong it forever.
+const MAX_RETRY_PROLONGATION: Duration = Duration::from_secs(120);
 
 fn get_period(env: &Environment) -> Duration {
     env.limits.round_interval.max(PERIOD_DELAY_COUNT * env.limits.delay)
@@ -105,6 +108,8 @@ pub(super) struct Backlog {
     heavy_senders: Arc<HeavySenders>,
     /// A period after the lanes were last full. `None` while they set no limit.
     limit_end: Option<Duration>,
+    /// When the lanes were last full, or the backlog too long.
+    overload_time: Duration,
     /// Whether admission holds a limit.
     has_admission_limit: bool,
     next_update_time: Duration,
@@ -124,7 +129,9 @@ impl Backlog {
 
     /// Prolongs the limit, since without it all the retries that wait at clients would enter at once.
     pub fn record_refused_retry(&mut self, env: &Environment) {
-        if let Some(end_time) = &mut self.limit_end {
+        if let Some(end_time) = &mut self.limit_end
+            && env.get_time() < self.overload_time + MAX_RETRY_PROLONGATION
+        {
             *end_time = env.get_time() + get_period(env);
         }
     }
@@ -207,7 +214,7 @@ impl Backlog {
         // One payer's entries share a lane, so they can accumulate while most lanes are idle.
         let waiting_bytes: usize = self.waiting_entries.values().map(|entry| entry.weight).sum();
         if is_saturated || waiting_bytes > MAX_UNLIMITED_WINDOW_COUNT * env.limits.window_bytes {
-            self.limit_end = Some(now + period);
+            (self.limit_end, self.overload_time) = (Some(now + period), now);
         }
         self.limit_end.take_if(|end_time| *end_time <= now);
         let limit = self.is_limited().then(|| self.compute_limit(env, is_saturated));

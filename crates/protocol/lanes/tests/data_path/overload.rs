@@ -161,3 +161,18 @@ fn known_issue_duplicates_prolong_a_backlog_on_busy_nodes() {
         "known issue: duplicates consume the spare CPU time, with copy_percent {copy_percent}"
     );
 }
+
+/// A refusal precedes the check of the signature, so any client can cause one every second.
+#[test]
+fn refused_retries_keep_the_limit_for_at_most_two_minutes_after_an_overload() {
+    let mut network = start_network(12);
+    network.offer_load(800, 3000, 2 * ROUND_INTERVAL);
+    let is_limited_after = |second_count| {
+        for _ in 0..second_count {
+            network.nodes.values_mut().for_each(|node| node.data_path.record_refused_retry());
+            network.run_for(SECOND);
+        }
+        network.nodes.values().any(|node| node.admission_limit.is_some())
+    };
+    assert_eq!([100, 60].map(is_limited_after), [true, false]);
+}
