@@ -10,8 +10,8 @@ use super::retention::{RetentionInputs, compute_retention_plan};
 use crate::store::Store;
 use crate::{ChainError, ChainOptions, StoredChain};
 
-/// Pruning removes unpublished records, and those of a catch-up that the index lacks, only
-/// to keep this much of the disk free.
+/// Pruning removes unpublished records, and those that the index lacks, only to
+/// keep this much of the disk free.
 const MIN_FREE_BYTES: u64 = 4 << 30;
 /// What a start needs besides its snapshots, to rewrite the last segments and to store new blocks.
 const START_FREE_BYTES: u64 = 512 << 20;
@@ -61,8 +61,6 @@ pub fn prune_full_disk(
     let store = Store::open_read_only(directory, chain_id)?;
     let logs = &store.logs;
     let plan = compute_retention_plan(&RetentionInputs {
-        // Every snapshot stays, with the blocks above it.
-        replay_bases: snapshot_heights.clone(),
         snapshot_heights,
         unpublished_height: Some(Height(1)),
         deficit_bytes,
@@ -79,6 +77,12 @@ pub fn prune_full_disk(
     logs.blocks.prune_before(height.0)?;
     // The history records stay, because their leaves need a write first.
     logs.results.prune_before(height.0.min(get_first_height()))?;
+    // An older snapshot stays while it has its blocks, since an index may resume from it.
+    for height in
+        plan.removed_snapshots.into_iter().filter(|height| height.0 + 1 < get_first_height())
+    {
+        snapshots.remove_snapshot(height.0)?;
+    }
     if first_height < get_first_height() {
         let (last_height, message) =
             (get_first_height() - 1, "pruned blocks, because data_directory is nearly full");

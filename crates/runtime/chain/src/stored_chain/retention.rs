@@ -27,7 +27,7 @@ pub(super) struct RetentionInputs {
     pub leased_height: Option<Height>,
     /// The lowest block that the node has yet to publish.
     pub unpublished_height: Option<Height>,
-    /// The space that the disk lacks. The oldest unpublished segments are removed to free it.
+    /// The space that the disk lacks. The oldest unpublished or unindexed segments are removed to free it.
     pub deficit_bytes: u64,
     pub is_archive: bool,
     pub retained_block_count: u64,
@@ -45,6 +45,19 @@ pub(super) struct RetentionPlan {
 }
 
 pub(super) fn compute_retention_plan(inputs: &RetentionInputs) -> RetentionPlan {
+    if let Some(index_base) = inputs.index_base.filter(|_| inputs.deficit_bytes > 0) {
+        // A node with a full disk stops, so the index then defers no pruning that the settings name.
+        let plan = compute_retention_plan(&RetentionInputs { index_base: None, ..inputs.clone() });
+        let frees_segment = |height| {
+            inputs
+                .block_segments
+                .iter()
+                .any(|segment| (index_base.0 + 2..=height).contains(&segment.0))
+        };
+        if plan.first_retained_height.is_some_and(|height| frees_segment(height.0)) {
+            return plan;
+        }
+    }
     let heights = &inputs.snapshot_heights;
     let newest_heights = &heights[heights.len().saturating_sub(RETAINED_SNAPSHOT_COUNT)..];
     // A peer without a newer checkpoint needs a certified state that covers the snapshot's anchor.
@@ -159,6 +172,19 @@ mod tests {
         assert_eq!(plan, (vec![600], Some(300)));
         let plan = compute_plan(|inputs| inputs.certified_height = Some(Height(900)));
         assert_eq!(plan, (vec![300], Some(600)));
+    }
+
+    #[test]
+    fn index_defers_no_pruning_on_a_nearly_full_disk() {
+        for (retained_bytes, expected) in
+            [(500, (vec![300, 600], Some(501))), (700, (vec![600], Some(300)))]
+        {
+            let plan = compute_plan(|inputs| {
+                (inputs.index_base, inputs.deficit_bytes) = (Some(Height(300)), 1);
+                inputs.retained_bytes = retained_bytes;
+            });
+            assert_eq!(plan, expected, "retained_bytes {retained_bytes}");
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ use dervanta_chain::{
     ChainError, ChainRuntime, VerifiedSnapshot, is_disk_full, open_chain_with, prune_full_disk,
 };
 use dervanta_crypto::{Hash, Sampler, hash_bytes};
+use dervanta_index::ChainSource;
 use dervanta_log_capture::capture_events;
 use dervanta_state::{SnapshotError, State};
 use dervanta_storage::{HeightLog, SnapshotManifest};
@@ -198,6 +199,21 @@ async fn full_disk_is_pruned_to_the_retention_before_a_start() {
     assert_eq!(prune_disk(&fixture, u64::MAX), 1..=100);
     assert_eq!(prune_disk(&fixture, 0), 65..=100);
     assert_eq!(fixture.start_node().await.chain.head.get_height(), Height(100));
+}
+
+#[tokio::test]
+async fn full_disk_is_pruned_above_the_snapshot_of_a_stalled_index() {
+    let mut fixture = Fixture::new();
+    (fixture.options.is_archive, fixture.options.retained_block_count) = (false, 1);
+    let mut node = fixture.start_node().await;
+    node.chain.retain_blocks_after(Height(20));
+    node.commit_empty_blocks(100);
+    assert_eq!(node.chain.stored.list_snapshot_heights()[0], Height(20));
+    node.stop_node().await;
+    prune_full_disk(&fixture.genesis.chain_id, &fixture.options, 0).unwrap();
+    let stored = &fixture.start_node().await.chain.stored;
+    assert_eq!((stored.get_first_block_height(), stored.get_height()), (Height(65), Height(100)));
+    assert!(stored.list_snapshot_heights()[0] >= Height(64));
 }
 
 #[tokio::test]
