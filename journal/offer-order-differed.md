@@ -8,4 +8,6 @@ A model testing the API burned an edition and restarted one index. A traversal o
 
 **Tests.** `lists_no_offer_for_a_burned_item`, `orders_the_offers_for_an_issuer_without_the_royalty`.
 
-**Cost.** One more key for each offer with a royalty. The first release of version 4 reads a cursor of the issuer's order as an earlier position, and can repeat offers.
+**Cost.** One more key for each offer with a royalty.
+
+**Beside the first release of version 4.** Its nodes read a cursor of the issuer's order as an earlier position in their own, and repeated offers. They accept any 128 bits, and no position in their order leaves the same offers. Before version 5 that cursor therefore has a 33rd digit, to which they answer 400, and a client asks another endpoint: `only_a_node_with_the_order_of_the_issuer_parses_its_cursor`. The cost is that the released Rust client cannot parse such a page until version 5. Keeping the old order until then was rejected, since it names the wrong best offer.

@@ -10,8 +10,7 @@ use dervanta_types::marketplace::Cursor;
 
 use crate::history::Position;
 
-/// Marks the cursor of a rank that holds a height. No ID has this bit.
-const HEIGHT_FLAG: u128 = 1 << 62;
+const HEIGHT_FLAG: u128 = Cursor::HEIGHT_FLAG;
 /// The bits between [`HEIGHT_FLAG`] and an ID of 32 bits.
 const HEIGHT_MASK: u128 = HEIGHT_FLAG - (1 << u32::BITS);
 
