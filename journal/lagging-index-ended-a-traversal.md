@@ -12,6 +12,6 @@ A model testing the clients listed an account's 150 items while one of two archi
 
 **What the node cannot fix.** Before version 5, a node of the first release reads every bit of these cursors and of those by price, so none can hold a height. The cursor of a draw's tickets is an index that clients compute, and the released Rust client parses it as 32 bits while it verifies a draw. Both SDKs and the CLI pass `min_height` in a traversal, and compare a ticket list with the draw's proven `purchase_count`.
 
-**Tests.** `lagging_node_refuses_the_cursor_of_a_later_page`, `lagging_node_refuses_the_cursor_of_a_price_from_version_5`, `lagging_node_refuses_the_cursor_of_an_offer`, and `lagging_node_refuses_the_cursor_of_a_validator`.
+**Tests.** `lagging_node_refuses_the_cursor_of_a_later_page`, `lagging_node_refuses_the_cursor_of_a_price_from_version_5`, `lagging_node_refuses_the_cursor_of_an_offer`, and `lagging_node_refuses_the_cursor_of_a_validator`. `known_issue_lagging_node_serves_the_cursor_of_a_ticket_list` shows what remains.
 
 **Cost.** A node of the first release of version 4 answers 400 to a cursor with a height. Clients then ask another endpoint. That node converts the whole cursor to an ID, so no encoding of a height passes it. The alternative is to omit the height until version 5, which trades that error for the short list.

@@ -143,6 +143,41 @@ async fn lagging_node_refuses_the_cursor_of_a_validator() {
     assert_eq!(next_page.entries[0].validator, ValidatorId(1));
 }
 
+/// The cursor is an index of 32 bits, which has no space for a height.
+#[tokio::test]
+#[should_panic(expected = "known issue: the second page is older than the first")]
+async fn known_issue_lagging_node_serves_the_cursor_of_a_ticket_list() {
+    let (fixture, lagging_fixture) = (Fixture::new(), Fixture::new());
+    let terms = DrawTerms {
+        name: "draw".into(),
+        ticket_price: Amount(1),
+        ticket_cap: 600,
+        close_time_ms: u64::MAX,
+        prizes: vec![Prize::Coins(Amount(5))],
+    };
+    let (mut node, mut lagging_node) =
+        (fixture.start_node().await, lagging_fixture.start_node().await);
+    for (fixture, node) in [(&fixture, &mut node), (&lagging_fixture, &mut lagging_node)] {
+        node.commit_transactions(&[fixture.sign_operation(
+            0,
+            9,
+            Operation::CreateDraw(terms.clone().into()),
+        )]);
+    }
+    node.commit_transactions(&[1, 2].map(|ticket_count| {
+        fixture.sign_operation(1, 9, Operation::BuyTickets { draw: DrawId(0), ticket_count })
+    }));
+    let path = "/v1/draws/0/tickets?allow_stale=true&limit=1";
+    let page: TicketPage = node.api.get_json(path).await;
+    let request =
+        lagging_node.api.build_get(&format!("{path}&cursor={}", page.next_cursor.unwrap()));
+    let result = send_request::<TicketPage>(request).await;
+    assert!(
+        !result.is_ok_and(|next_page| next_page.height < page.height),
+        "known issue: the second page is older than the first"
+    );
+}
+
 #[tokio::test]
 async fn serves_the_same_blocks_and_beacons_from_memory_and_disk() {
     let fixture = Fixture::new();
