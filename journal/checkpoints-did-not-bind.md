@@ -8,7 +8,7 @@ Each source of checkpoints had its own path. Only a URL's height reached the res
 
 ## Fix
 
-`CheckpointSources::poll_checkpoints` publishes one value, `PendingCheckpoints`, before any component starts. While it is not empty, the replica signs no vote, proposal or share, and the node is not synced. The writer compares the block of a checkpoint's height before it stores it. None of this enters the safety log, so removing an option is enough to recover. A new confirmation withdraws the earlier one, or a typing error would block the node until a restart.
+`CheckpointSources::poll_checkpoints` publishes one value, `PendingCheckpoints`, before any component starts. While it is not empty, the replica signs no vote, proposal or share, and the node is not synced. The writer compares the block of a checkpoint's height before it stores it. None of this enters the safety log, so removing an option is enough to recover. A new confirmation withdraws the earlier one, or a typing error would block the node until a restart. So does the deletion of its file (`deletion_withdraws_a_mistaken_confirmation`).
 
 | Option | Assessment |
 | --- | --- |
@@ -38,3 +38,5 @@ A false root of trust above the tip now stalls the node, which logs `checkpoint_
 The tests are in `node-core/src/sync/tests/pending_checkpoints.rs`, and `pending_checkpoint_prevents_the_fallback_and_leaves_no_record` covers the replica.
 
 A node that installs a snapshot above its checkpoint now downloads the history leaves down to that height before it votes, at 32 bytes a height. A node whose checkpoint no peer can compare never votes until its operator replaces it. After a mass restart, validators one block below their checkpoint need a peer that has that block.
+
+A model testing upgrades found validators of version 2 whose configuration still had the checkpoint with which they had joined. No peer had that height's leaf, so they did not vote. Nothing at such a node can verify that checkpoint, so the upgrade's steps now remove it.

@@ -254,6 +254,8 @@ impl Fetcher {
     /// Returns whether the host may install the snapshot of [`Self::link_snapshot`], or `None` while
     /// that is unknown. Fails if the snapshot contradicts a checkpoint.
     pub fn poll_snapshot_link(&mut self) -> Result<Option<bool>, CheckpointError> {
+        // The host ignores a snapshot that blocks have overtaken.
+        self.snapshot_link.take_if(|link| link.get_snapshot_height() <= self.height);
         let Some(link) = &mut self.snapshot_link else { return Ok(Some(true)) };
         let verdict =
             link.poll_verdict(&mut self.env, &self.checkpoint_links, self.pinned_leaf_hash)?;

@@ -107,6 +107,10 @@ impl SnapshotLink {
         Some(link)
     }
 
+    pub fn get_snapshot_height(&self) -> Height {
+        Height(self.anchor.height.0 - 1)
+    }
+
     pub fn handle_proof(&mut self, links: &CheckpointLinks, proof: Option<&BlockProof>) {
         let block = proof.and_then(|proof| links.verify_proof(proof));
         self.proven_anchor =
@@ -150,7 +154,7 @@ impl SnapshotLink {
                     }
                     None => {}
                 }
-                let root = links.checkpoints.find_root_above(Height(height.0 - 1));
+                let root = links.checkpoints.find_root_above(self.get_snapshot_height());
                 root.map(|root| SyncRequest::BlockProofs {
                     first_height: height,
                     root_height: root.height,

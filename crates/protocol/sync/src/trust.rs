@@ -129,10 +129,15 @@ impl<C: LocalChain> TrustRoot<C> {
             && let Some(PauseStatement { checkpoint, source, .. }) = pause
         {
             if source == CheckpointSource::Confirmation {
-                self.pending_checkpoints.retain(|&(_, other)| other != source);
+                self.withdraw_confirmations();
             }
             self.add_checkpoint(checkpoint, source);
         }
+    }
+
+    /// Stops requiring the chain to contain the checkpoints that the operator has confirmed.
+    pub fn withdraw_confirmations(&mut self) {
+        self.pending_checkpoints.retain(|&(_, source)| source != CheckpointSource::Confirmation);
     }
 
     /// Fails if the chain contradicts a checkpoint, and otherwise forgets those that it contains.

@@ -15,7 +15,7 @@ use dervanta_types::{BlockId, Checkpoint, GenesisHeader, Height, HistoryBlock, H
 use tracing::warn;
 
 use super::checkpoint_urls::CheckpointUrls;
-use super::confirmation::load_confirmation;
+use super::confirmation::{is_confirmation_absent, load_confirmation};
 
 /// A checkpoint above the tip is usual while a node catches up, so its first warning waits this long.
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -128,6 +128,13 @@ impl CheckpointSources {
         self.has_confirmation = confirmation.is_some();
         self.reported_pause = self.reported_pause.filter(is_current);
         self.trust_root.set_pause(confirmation.or(self.reported_pause));
+        let mut sources =
+            self.trust_root.get_pending_checkpoints().iter().map(|&(_, source)| source);
+        if sources.any(|source| source == CheckpointSource::Confirmation)
+            && is_confirmation_absent(&self.key_directory)
+        {
+            self.trust_root.withdraw_confirmations();
+        }
         self.trust_root.check_chain()?;
         self.check_pinned_block()?;
         let pending = PendingCheckpoints {

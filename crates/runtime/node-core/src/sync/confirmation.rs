@@ -30,6 +30,11 @@ pub fn store_confirmation(
     Ok(write_file_atomically(key_directory.join(CONFIRMATION_FILE_NAME), &bytes, 0o644)?)
 }
 
+/// Returns whether `key_directory` certainly holds no confirmation.
+pub(super) fn is_confirmation_absent(key_directory: &StoragePath) -> bool {
+    matches!(key_directory.join(CONFIRMATION_FILE_NAME).read_size_bytes(), Ok(None))
+}
+
 /// Returns the confirmation in `key_directory`, unless it names another chain than `local_chain_id`.
 pub(super) fn load_confirmation(
     key_directory: &StoragePath,

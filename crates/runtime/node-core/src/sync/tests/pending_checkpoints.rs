@@ -213,3 +213,16 @@ fn corrected_confirmation_replaces_a_mistaken_one() -> Result<(), CheckpointErro
     }
     Ok(())
 }
+
+#[test]
+fn deletion_withdraws_a_mistaken_confirmation() {
+    let (fixture, checkpoint, _) = create_node(YEAR_MS);
+    let confirmed = Checkpoint { height: Height(7), ..checkpoint };
+    store_confirmation(&fixture.create_key_directory(), confirmed, None, get_unix_time_ms())
+        .unwrap();
+    let mut sources = start_sources(&fixture, CheckpointConfig::default()).unwrap();
+    assert!(!fixture.chain.head.get_pending_checkpoints().is_empty());
+    fs::remove_file(fixture.get_path("keys/confirmed-checkpoint.json")).unwrap();
+    sources.poll_checkpoints().unwrap();
+    assert!(fixture.chain.head.get_pending_checkpoints().is_empty());
+}
