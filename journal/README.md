@@ -628,3 +628,14 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [stall-under-chosen-victims-at-10000](stall-under-chosen-victims-at-10000.md): A stall under chosen victims at 10,000 validators.
 - [where-the-time-goes-after-the-speed-work](where-the-time-goes-after-the-speed-work.md): Where the time goes at 10,000 validators: `4cf0795d`.
 - [prizes-starved-groups](prizes-starved-groups.md): Draws with many item prizes starved atomic groups.
+- [archive-rebuild-copied-segments](archive-rebuild-copied-segments.md): An archive's rebuild wrote 16 times its size.
+- [copied-keys-block-a-bond](copied-keys-block-a-bond.md): Another account can register a node's keys first.
+- [lane-control-messages](lane-control-messages.md): Late pushes multiplied the lanes' control messages.
+- [maximum-fee-across-an-activation](maximum-fee-across-an-activation.md): The default maximum fee omitted the surcharge of the next version.
+- [offers-behind-an-empty-page](offers-behind-an-empty-page.md): An offer behind an empty page was denied.
+- [only-copy-at-a-paused-node](only-copy-at-a-paused-node.md): A latency test with paused producers passed only at its seed.
+- [ordered-lists-with-many-items](ordered-lists-with-many-items.md): An ordered list of draws with many item prizes never started.
+- [past-balances-rehashed-every-account](past-balances-rehashed-every-account.md): Each proof of a past balance hashed every account.
+- [pending-entry-of-a-changed-list](pending-entry-of-a-changed-list.md): Rust's ordered sender sent a list beside another pending entry.
+- [restarted-standby-term](restarted-standby-term.md): A correct validator restarted a standby term, and was slashed.
+- [retries-prolonged-the-limit](retries-prolonged-the-limit.md): Refused retries kept a node's admission limit forever.
