@@ -4,7 +4,7 @@
 
 ## Cause
 
-The test was wrong. Its testbed gave each transaction to one node. In a trace of four seeds, the 32 transactions that took over 20 s were all accepted by a node that the attacker paused later, for 20 s, as a scheduled producer. Thirty were accepted at most 1.2 s before the pause. Such a node holds the only copy, so no protocol could deliver it. They were up to 0.7% of a run, which left little room below the p99. An SDK submits to four further nodes after a second.
+The test was wrong. Its testbed gave each transaction to one node. In a trace of four seeds, the 31 transactions that took over 20 s were all accepted by a node that the attacker paused later, for 20 s, as a scheduled producer. The pause followed within 2 s for 28 of them. Such a node holds the only copy, so no protocol could deliver it. They were up to 0.7% of a run, which left little room below the p99. An SDK submits to four further nodes after a second.
 
 ## Fix
 

@@ -12,4 +12,8 @@ Once final blocks have named no term for `R + 20 D`, and no other validator's te
 
 ## Cost and limits
 
-The path carries 128 KiB in a block. If forwards are lost too, a transaction executes only when its entry node proposes, which is rare in a large set. Heights still end as late as view 3, because producers propose their own batches first.
+The path carries 128 KiB in a block. If forwards are lost too, a transaction executes only when its entry node proposes, which is rare in a large set.
+
+## Heights until view 3
+
+Each producer proposed its own batches, which no member could fetch, so only a recovery view ended the height. A node that has received no message of the lanes for `6 D` now names none. `heights_end_before_view_3_while_no_lane_message_arrives` covers five seeds. The rule does not notice a node whose own messages alone are lost.

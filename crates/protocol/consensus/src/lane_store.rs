@@ -66,6 +66,8 @@ pub(crate) struct LaneStore {
     equivocated_terms: BTreeSet<TermId>,
     /// Whether the data path holds further batches, whose verification it has postponed.
     pub has_deferred_batches: bool,
+    /// Whether the data path gets no messages, so that a proposal should name no batch.
+    pub is_isolated: bool,
     /// The standby terms that the node knows from a proposal, and that no final block has named.
     /// They may have no ticket, so a correct proposer may be unable to get their batches.
     fetched_terms: BTreeSet<TermId>,

@@ -23,6 +23,9 @@ pub enum LaneEvent {
     /// Whether the node holds batches whose verification it has postponed. A proposer gets them
     /// within milliseconds of [`LaneRequest::SetProposers`].
     VerificationDeferred(bool),
+    /// Whether the data path has received no message for so long that no member could probably
+    /// fetch a batch that the node proposes.
+    Isolated(bool),
 }
 
 /// From the replica, or from the host, to the data path.

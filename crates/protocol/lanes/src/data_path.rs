@@ -10,6 +10,7 @@ use dervanta_types::{ChainId, ValidatorId};
 use crate::capacity::Usage;
 use crate::dissemination::{Dissemination, Report};
 use crate::environment::{Environment, UploadClass};
+use crate::isolation::Isolation;
 use crate::mempool::Mempool;
 use crate::standby::{LaneFailure, LocalTicket};
 use crate::{Action, ChainTip, Content, Input, LaneEvent, LaneRequest, Message};
@@ -24,6 +25,7 @@ pub struct DataPath {
     mempool: Mempool,
     dissemination: Dissemination,
     local_ticket: LocalTicket,
+    isolation: Isolation,
     links: BTreeSet<ValidatorId>,
     /// Until when a poll omits the mempool's rules, which have had nothing to do.
     mempool_idle_end: Duration,
@@ -34,9 +36,9 @@ impl DataPath {
     pub fn new(chain_id: ChainId, tip: ChainTip, seed: Hash) -> Self {
         let env = Environment::new(chain_id, tip, seed);
         let (mempool, dissemination) = (Mempool::new(&env), Dissemination::new(&env));
-        let (local_ticket, links, mempool_idle_end) = Default::default();
+        let (local_ticket, isolation, links, mempool_idle_end) = Default::default();
         let mut data_path =
-            Self { env, mempool, dissemination, local_ticket, links, mempool_idle_end };
+            Self { env, mempool, dissemination, local_ticket, isolation, links, mempool_idle_end };
         data_path.publish_links();
         data_path
     }
@@ -71,7 +73,10 @@ impl DataPath {
                     ..
                 },
             ) => mempool.handle_forward(env, peer, target, relay_count, check_height, entries),
-            Input::Message(peer, message) => dissemination.handle_message(env, peer, message),
+            Input::Message(peer, message) => {
+                self.isolation.record_message(env);
+                dissemination.handle_message(env, peer, message);
+            }
             Input::LinkChanged { peer, is_connected: true } => _ = env.connected_peers.insert(peer),
             Input::LinkChanged { peer, is_connected: false } => {
                 env.connected_peers.remove(&peer);
@@ -136,6 +141,7 @@ impl DataPath {
         if !is_mempool_idle {
             self.poll_mempool(!is_blocking);
         }
+        self.isolation.report_change(&mut self.env);
         let usage = Usage {
             is_verifying: self.dissemination.verifier.is_active(),
             is_executing: self.mempool.is_executing(&self.env),

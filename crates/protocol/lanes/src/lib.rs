@@ -14,6 +14,7 @@ mod environment;
 mod fallback_relays;
 mod hold_period;
 mod interface;
+mod isolation;
 mod limits;
 mod mempool;
 mod message;

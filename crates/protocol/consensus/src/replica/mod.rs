@@ -302,6 +302,7 @@ impl Replica {
             LaneEvent::VerificationDeferred(is_deferred) => {
                 self.lanes.has_deferred_batches = is_deferred
             }
+            LaneEvent::Isolated(is_isolated) => self.lanes.is_isolated = is_isolated,
         }
     }
 

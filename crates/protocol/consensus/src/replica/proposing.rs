@@ -12,6 +12,7 @@ use super::Replica;
 use super::dispatch::Verdict;
 use super::round::{PendingBlock, Round, Selection};
 use crate::environment::Environment;
+use crate::lane_store::LaneStore;
 use crate::timing::is_recovery_view;
 use crate::{
     Action, Artifact, PUBLIC_RANK_COUNT, Proposal, Rank, SafetyRecord, TicketInput, TicketRole,
@@ -56,10 +57,13 @@ impl Round {
 
 impl Replica {
     /// Returns until when the local proposal waits for the batches that the data path has deferred.
+    /// An isolated proposer waits for its own batch instead, which is the only path for entries.
     pub(super) fn get_batch_deadline(&self) -> Option<Duration> {
-        let slots = self.round.get_slots().filter(|_| self.lanes.has_deferred_batches)?;
+        let LaneStore { has_deferred_batches, is_isolated, .. } = self.lanes;
+        let slots = self.round.get_slots().filter(|_| has_deferred_batches || is_isolated)?;
         slots.find_rank(self.env.local_id)?;
-        Some(slots.schedule.get_proposal_time(0) + self.env.timing.network_delay / 50)
+        let divisor = if is_isolated { 3 } else { 50 };
+        Some(slots.schedule.get_proposal_time(0) + self.env.timing.network_delay / divisor)
     }
 
     /// Proposes once the local rank's time has come, unless a better rank supersedes it.
@@ -112,7 +116,7 @@ impl Replica {
             parent_state_signature: round.state_signature,
             parent_receipt_root: parent.receipt_root,
             batches: own_batch.into_iter().collect(),
-            lanes: if has_lanes {
+            lanes: if has_lanes && !self.lanes.is_isolated {
                 self.lanes.select_segments(own_batch_weight)
             } else {
                 Vec::new()

@@ -31,8 +31,8 @@ pub fn get_epoch_randomness(epoch: u64) -> Option<Hash> {
     (epoch >= 2).then_some(Hash([epoch as u8; 32]))
 }
 
-/// Returns the seed of all networks, which `DERVANTA_LANES_SEED` replaces for a sweep.
-fn get_seed() -> u8 {
+/// Returns the seed of most tests, which `DERVANTA_LANES_SEED` replaces for a sweep.
+pub fn get_default_seed() -> u8 {
     std::env::var("DERVANTA_LANES_SEED").map_or(3, |seed| seed.parse().expect("a seed below 256"))
 }
 
@@ -123,6 +123,10 @@ pub struct Network {
 impl Network {
     /// Returns a network after block 1, in which no node has its restart fence.
     pub fn create_unfenced(node_count: u32) -> Self {
+        Self::create_with_seed(node_count, get_default_seed())
+    }
+
+    fn create_with_seed(node_count: u32, seed: u8) -> Self {
         let members = (0..node_count).map(|id| (ValidatorId(id), Region((id % 8) as u8)));
         let mut network = Self {
             nodes: BTreeMap::new(),
@@ -165,7 +169,7 @@ impl Network {
             submit_times: HashMap::new(),
             final_heights: HashMap::new(),
             parameters: Parameters { max_block_bytes: BLOCK_BYTES as u32, ..Parameters::default() },
-            sampler: Sampler::new(Hash([get_seed(); 32])),
+            sampler: Sampler::new(Hash([seed; 32])),
             events: BTreeMap::new(),
             event_count: 0,
         };
@@ -187,7 +191,11 @@ impl Network {
 
     /// Returns a network whose lanes have run idle for 2 s.
     pub fn start(node_count: u32) -> Self {
-        let mut network = Self::create_unfenced(node_count);
+        Self::start_with_seed(node_count, get_default_seed())
+    }
+
+    pub fn start_with_seed(node_count: u32, seed: u8) -> Self {
+        let mut network = Self::create_with_seed(node_count, seed);
         for id in (0..node_count).map(ValidatorId) {
             network.send_request(id, LaneRequest::SetFenceHeight(Height(1)));
         }
@@ -625,7 +633,7 @@ impl Network {
                     "reported twice"
                 );
             }
-            Action::Notify(LaneEvent::VerificationDeferred(_)) => {}
+            Action::Notify(LaneEvent::VerificationDeferred(_) | LaneEvent::Isolated(_)) => {}
             Action::Notify(LaneEvent::Equivocated(term)) => _ = node.equivocated_terms.insert(term),
             Action::Notify(LaneEvent::ProposerBatch(_, batch)) => node.proposer_batch = Some(batch),
             Action::ReportEvidence(evidence) => node.evidence.push(*evidence),

@@ -96,17 +96,20 @@ fn check_chosen_producers(
     height_count: u64,
     max_p99_s: u64,
 ) -> TestResult {
-    let study = LatencyStudy {
-        round_interval: Duration::from_millis(round_interval_ms),
-        padding_bytes: 2000,
-        ..create_latency_study(56, height_count)
-    };
-    let report = study.measure_latency(minority)?;
-    assert!(
-        report.receipt_time.p99 < Duration::from_secs(max_p99_s)
-            && report.received_bytes < 2 * report.block_bytes,
-        "{report:?}"
-    );
+    for seed in 0..2 {
+        let study = LatencyStudy {
+            seed,
+            round_interval: Duration::from_millis(round_interval_ms),
+            padding_bytes: 2000,
+            ..create_latency_study(56, height_count)
+        };
+        let report = study.measure_latency(minority)?;
+        assert!(
+            report.receipt_time.p99 < Duration::from_secs(max_p99_s)
+                && report.received_bytes < 2 * report.block_bytes,
+            "seed {seed}: {report:?}"
+        );
+    }
     Ok(())
 }
 
@@ -204,21 +207,22 @@ fn heights_end_by_view_3_and_transactions_execute_while_no_lane_message_arrives(
 
 /// Every validator is correct and every consensus message arrives, so no height needs a recovery view.
 #[test]
-#[should_panic(expected = "known issue: lost lane messages cause a recovery view")]
-fn known_issue_heights_last_until_view_3_while_no_lane_message_arrives() {
-    let mut config = SimulationConfig::new(8, 7);
-    config.parameters.round_interval_ms = 10;
-    let (mut simulation, height) = start_network(&config).unwrap();
-    drop_messages(&mut simulation, &[MessageClass::Lane]);
-    restart_nodes(&mut simulation, 0..7);
-    for height in (height.0..=height.0 + 20).map(Height) {
-        run_to_height(&mut simulation, height).unwrap();
-        let view = simulation.get_final_block(height).unwrap().certificate.vote.view;
-        assert!(
-            view < View(3),
-            "known issue: lost lane messages cause a recovery view: height {height}, {view:?}"
-        );
+fn heights_end_before_view_3_while_no_lane_message_arrives() -> TestResult {
+    for (seed, has_restart) in [(8, true), (0, true), (1, true), (2, false), (3, false)] {
+        let mut config = SimulationConfig::new(seed, 7);
+        config.parameters.round_interval_ms = 10;
+        let (mut simulation, height) = start_network(&config)?;
+        drop_messages(&mut simulation, &[MessageClass::Lane]);
+        if has_restart {
+            restart_nodes(&mut simulation, 0..7);
+        }
+        for height in (height.0..=height.0 + 20).map(Height) {
+            run_to_height(&mut simulation, height)?;
+            let view = simulation.get_final_block(height).unwrap().certificate.vote.view;
+            assert!(view < View(3), "seed {seed}: height {height} is final in {view:?}");
+        }
     }
+    Ok(())
 }
 
 /// The first block holds the restart fences. A chain with a genesis of version 2 needs no signal for this.
