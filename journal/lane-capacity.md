@@ -79,8 +79,17 @@ Each has a `known_issue_` test, which is expected to fail.
 | Test | Result |
 | --- | --- |
 | `saturated_hosts_do_not_recover_within_30_s_after_a_burst` | At a usual CPU load of 97%, the p99 is 25.5 s instead of 2.4 s, and 16% of new transactions become final. |
-| `faulty_producers_ignore_the_capacity` | Two producers cause a height of 17.7 s with 5 s rounds. A first form of the test averaged two early heights, and missed it: heights are timely while the proposers have not yet verified the batches. |
-| `false_backlog_flags_limit_the_correct_lanes` | 14% of the entries become final in time, and all without the flags. |
+| `faulty_proposers_name_batches_beyond_the_capacity` | If a proposal of every third height names all batches of two faulty producers, a height takes 17.4 s with one of four seeds. Only a rule for blocks could prevent that, and [the one that I tried](#a-share-of-the-block-from-final-chain-data) failed. |
+| `retries_of_a_burst_cause_a_further_slow_height` | With 5 s rounds, 4 of 16 seeds missed the bound of `retries_of_a_burst_displace_no_new_entries`, two of them by under 0.5 s. None did with 500 ms rounds. After the two fixes below, 3 of 16 do. |
+
+In the last case the estimates diverge after the burst. Slow nodes stay near 270 entries a second, below the real 355, while fast ones see timely heights and reach 1,400. Their lanes then take the waiting retries, and a block holds 15 s of work. I capped a busy node's growth at the throughput divided by its busy fraction, or 1.5 times the throughput. Nine of 16 seeds then failed, mostly because the retries drained too slowly: the high estimates make up for the low ones. A fix needs an estimate on which producers agree.
+
+## Faulty producers
+
+A model that reviewed the capacity wrote both tests, which are now in `tests/data_path/faulty_capacity.rs`.
+
+- **Two producers ignored the capacity**, and caused a height of 17.7 s with 5 s rounds. Nodes verified two windows of each lane, and correct proposers named them all. A node now [limits what it verifies](../docs/spec/lanes.md#capacity) unless a proposal names it. The longest height is 9.1 to 10.5 s over four seeds. A proposer whose estimate is under half of a producer's can now omit batches that members expect, and so lose its view to a later rank. That needs long rounds, and a lane with over 0.3 windows outside final blocks.
+- **Five false backlog flags** held the correct lanes at a sixteenth of their rate, and 14% of the entries became final in time. Without slow heights, the flags now limit only a busy producer, and not below 9/8 of the recent throughput. My first version ignored them until a height was slow. Fast producers then took over the load in the first height of a burst, and both tests of retries failed. Faulty proposers that also keep the capacity below its whole can still make the flags count.
 
 ## A share of the block from final chain data
 

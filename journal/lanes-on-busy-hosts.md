@@ -54,3 +54,15 @@ The run at 10,000 had mostly duplicates in its backlog. `known_issue_duplicates_
 | Retries wait up to 12 s, while the shortage lasts (`fa86b6f3`) | 156% | 3,510 |
 
 The last one is reverted, and has not run on real processes. I reverted it because `receipts_arrive_within_5_s_while_all_victims_are_replaced_at_once` reached 5.4 s with it, and that was a wrong inference: the test had the same figure without it. Victims that are paused twice collected two late verifications. A verification now does not count if the data path went unpolled for `2 D` during it, and the test passes unchanged. The prototype is the next thing to measure on busy hosts, with censors, whose victims it would delay.
+
+## Where the duplicates come from
+
+With the [capacity](lane-capacity.md), that test has 129% of copies, against a bound of 110%. I classified its 5,800 duplicates, and changed nothing.
+
+| Duplicates | Cause |
+| --- | --- |
+| 3,400 | Within 2.5 s of the silence, wide retries reach the silent producers, which publish them unseen. Those batches become final when the silence ends. |
+| 2,000 | Two standby terms hold the entry. Its five entry nodes choose their terms at different times. |
+| 400 | Others |
+
+Each of the first two alone uses up the bound. A producer could stop once no neighbour's tip names its batches, but most of the retries arrive before any safe timeout for that.

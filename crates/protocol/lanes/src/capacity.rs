@@ -28,6 +28,8 @@ const OVERDUE_LOAD_FACTOR: f64 = 5.0 / 4.0;
 const PAUSE_LOAD_FACTOR: f64 = 2.0;
 /// A lane carries at most this many times as much as most others, while those have a backlog.
 const MAX_LOAD_RATIO: f64 = 4.0;
+/// A producer's estimate may be this many times as high as that of a node which verifies its batches.
+const MAX_ESTIMATE_RATIO: f64 = 2.0;
 /// A busy node has room for retries if it executes a block within this part of a slow height.
 const MAX_SPARE_AGE_FRACTION: f64 = 0.5;
 /// The lowest rate, and the lowest that heights cause in which the node is not busy.
@@ -206,9 +208,32 @@ impl Capacity {
         if is_behind || is_full || is_overloaded {
             return MIN_FRACTION;
         }
-        let max_fraction =
-            full_lane_load.map_or(1.0, |load| (MAX_LOAD_RATIO * load).max(MIN_IDLE_FRACTION));
+        let max_fraction = full_lane_load.map_or(1.0, |load| {
+            (MAX_LOAD_RATIO * load).max(self.compute_min_lane_fraction(limits, elapsed))
+        });
         self.get_fraction(limits, now).min(max_fraction)
+    }
+
+    /// Returns the rate below which the backlogs of other lanes do not hold a producer, `elapsed` into
+    /// a height. Faulty producers can state any backlog, so the node's own evidence determines it.
+    fn compute_min_lane_fraction(&self, limits: &Limits, elapsed: Duration) -> f64 {
+        if self.is_limited() || elapsed > limits.slow_height_duration {
+            return MIN_IDLE_FRACTION;
+        }
+        let busy_fraction =
+            self.busy_durations.get_longest().div_duration_f64(elapsed.max(limits.round_interval));
+        let previous_fraction = self.samples.front().map_or(0.0, |sample| sample.busy_fraction);
+        if busy_fraction.max(previous_fraction) <= MIN_BUSY_FRACTION {
+            return 1.0;
+        }
+        (MIN_INCREASE_FACTOR * self.get_throughput()).max(MIN_IDLE_FRACTION)
+    }
+
+    /// Returns more than a correct producer has outside final blocks, if the rate is measured.
+    pub fn compute_max_pending_weight(&self, limits: &Limits) -> Option<usize> {
+        let max_bytes = limits.compute_lane_bytes(2 * limits.slow_height_duration) as f64;
+        let fraction = MAX_ESTIMATE_RATIO * self.fraction.max(MIN_IDLE_FRACTION);
+        self.is_measured.then_some((fraction * max_bytes) as usize)
     }
 
     fn get_throughput(&self) -> f64 {

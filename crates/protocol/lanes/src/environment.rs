@@ -51,6 +51,9 @@ pub(crate) struct Environment {
     pub capacity: Capacity,
     /// Whether the verification of the batches that are due has taken over a network delay so far.
     pub is_verification_late: bool,
+    /// The weight beyond its final batches up to which the node verifies a term in this height, unless
+    /// a proposal names more. `None` stands for no limit.
+    pub max_verified_weight: Option<usize>,
     /// Until when the lanes count as carrying more than the node can verify.
     pub verification_overload_end: Duration,
     /// The start of the newest verification, if the node defers the batches with its own entries.
@@ -91,6 +94,7 @@ impl Environment {
             fallback_relays: FallbackRelays::default(),
             capacity: Capacity::new(),
             is_verification_late: false,
+            max_verified_weight: None,
             verification_overload_end: Duration::ZERO,
             deferral_end: Duration::ZERO,
             uplink_bytes_per_second: DEFAULT_UPLINK_BYTES_PER_SECOND,
@@ -176,6 +180,10 @@ impl Environment {
             duration,
             omits_old_batches,
         );
+        // A complete proposal needs less than a window of each term.
+        let late_weight = self.is_verification_late.then_some(limits.window_bytes);
+        self.max_verified_weight =
+            self.capacity.compute_max_pending_weight(limits).into_iter().chain(late_weight).min();
     }
 
     /// Returns the age of the tip's block when the node had executed it.

@@ -83,7 +83,7 @@ impl Dissemination {
             let Some(log) = self.logs.get_mut(&segment.term) else { continue };
             match log.trace_segment(&segment) {
                 Trace::Complete(ids) => {
-                    ids.into_iter().for_each(|id| log.queue_report(id));
+                    log.queue_segment(&segment, ids);
                     if let Some(start_time) = fetch.start_time {
                         env.capacity.record_download(&segment, env.get_time() - start_time);
                     }

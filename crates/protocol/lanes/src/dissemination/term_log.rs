@@ -89,6 +89,8 @@ pub(super) struct TermLog {
     has_changed: bool,
     /// The verifier's cache, which [`Self::poll_reports`] clears after such a change.
     pub due_summary: Option<DueSummary>,
+    /// The end of the sequence numbers that proposals have named, in segments whose batches are stored.
+    named_end_sequence: u32,
     /// Size of the stored batches that are not final.
     pending_bytes: usize,
     /// Size of all batches that were ever stored.
@@ -111,6 +113,7 @@ impl TermLog {
             unreported_ids: Vec::new(),
             has_changed: false,
             due_summary: None,
+            named_end_sequence: 0,
             pending_bytes: 0,
             total_bytes: 0,
             bucket: TokenBucket::default(),
@@ -239,8 +242,28 @@ impl TermLog {
         Trace::Complete(ids)
     }
 
+    /// Has the batches `ids` of a proposal's `segment` verified and reported, whatever their weight.
+    pub fn queue_segment(&mut self, segment: &LaneSegment, ids: Vec<LaneBatchId>) {
+        self.has_changed |= segment.get_end_sequence() > self.named_end_sequence;
+        self.named_end_sequence = self.named_end_sequence.max(segment.get_end_sequence());
+        ids.into_iter().for_each(|id| self.queue_report(id));
+    }
+
+    /// Returns the end of the sequence numbers that the node verifies in this height.
+    fn find_verifiable_end(&self, env: &Environment) -> u32 {
+        let Some(max_weight) = env.max_verified_weight else { return u32::MAX };
+        let mut weight = 0;
+        let excess_sequence = (self.term.final_batch_count..self.announced.0).find(|&sequence| {
+            let is_excess = weight >= max_weight;
+            weight +=
+                self.get_main_batch(sequence).map_or(0, |batch| batch.header.get_weight() as usize);
+            is_excess
+        });
+        excess_sequence.map_or(u32::MAX, |sequence| sequence.max(self.named_end_sequence))
+    }
+
     /// Has the stored batch `id` verified and reported, unless that is done or under way.
-    pub fn queue_report(&mut self, id: LaneBatchId) {
+    fn queue_report(&mut self, id: LaneBatchId) {
         let is_reported = matches!(self.batches[&id].verification, Verification::Reported);
         if !is_reported && !self.unreported_ids.contains(&id) {
             self.unreported_ids.push(id);
@@ -266,9 +289,11 @@ impl TermLog {
     /// work on its branch.
     pub fn list_due_batches(&self, env: &Environment) -> Vec<(LaneBatchId, Arc<LaneBatch>)> {
         let (mut due_batches, mut previous_id) = (Vec::new(), None);
+        let end_sequence = self.find_verifiable_end(env);
         for &id in &self.unreported_ids {
             let StoredBatch { batch, verification } = &self.batches[&id];
             if !matches!(verification, Verification::Failed)
+                && batch.header.sequence < end_sequence
                 && batch.header.check_height <= env.tip.height
                 && (previous_id == Some(batch.header.previous_id) || self.is_next(&batch.header))
             {

@@ -7,7 +7,7 @@ use dervanta_lanes::{Input, Topology};
 use dervanta_types::{Region, ValidatorId};
 
 use crate::clients::{Clients, SHORT_ROUND};
-use crate::network::{Network, ROUND_INTERVAL, SECOND};
+use crate::network::{Network, ROUND_INTERVAL, SECOND, get_default_seed};
 use crate::node::create_entry;
 
 /// The entries that the median node verifies and executes in a second. The lanes carry 12 times as many.
@@ -15,7 +15,12 @@ const CAPACITY: u32 = 400;
 
 /// Starts nodes whose speeds differ by up to a quarter from the median.
 pub fn start_busy_nodes(node_count: u32, round_interval: Duration) -> Clients {
-    let mut clients = Clients::start(node_count, round_interval, 100);
+    start_busy_nodes_with_seed(node_count, round_interval, get_default_seed())
+}
+
+pub fn start_busy_nodes_with_seed(node_count: u32, round_interval: Duration, seed: u8) -> Clients {
+    let mut clients =
+        Clients::from_network(Network::start_with_seed(node_count, seed), round_interval, 100);
     clients.network.has_replay_check = true;
     for (id, node) in &mut clients.network.nodes {
         node.entry_cpu_time = SECOND / (2 * CAPACITY) * (6 + id.0 % 5) / 8;
@@ -62,30 +67,45 @@ fn blocks_keep_coming_at_4_times_the_cpu_capacity_with_long_rounds() {
     assert!(check_burst(start_busy_nodes(24, ROUND_INTERVAL), 4 * CAPACITY) < 3 * ROUND_INTERVAL);
 }
 
-fn check_retries(round_interval: Duration) {
-    let (mut clients, rate) = (start_busy_nodes(24, round_interval), CAPACITY / 2);
+fn check_retries(round_interval: Duration, seed: u8) {
+    let (mut clients, rate) = (start_busy_nodes_with_seed(24, round_interval, seed), CAPACITY / 2);
     clients.marks_retries = true;
     let normal_latency = clients.measure_p99_latency(rate);
     clients.offer_load(4 * CAPACITY, 15);
     clients.offer_load(rate, 30);
     let (retry_count, mut ids) = (clients.refused_entries.len(), Vec::new());
     ids.extend(clients.offer_load(rate, 20));
-    let retry_rate = (retry_count - clients.refused_entries.len()) / 20;
+    let retry_rate = retry_count.saturating_sub(clients.refused_entries.len()) / 20;
     clients.offer_load(rate, 12);
     let latency = clients.network.compute_p99_latency(&ids);
     println!("p99 {latency:?} after {normal_latency:?}, retry_rate {retry_rate}");
-    assert!(!clients.refused_entries.is_empty() && retry_rate >= (CAPACITY / 5) as usize);
-    assert!(latency < normal_latency + 6 * SECOND);
+    assert!(
+        !clients.refused_entries.is_empty() && retry_rate >= (CAPACITY / 5) as usize,
+        "slow recovery with seed {seed}: retry_rate is {retry_rate}"
+    );
+    assert!(
+        latency < normal_latency + 6 * SECOND,
+        "slow recovery with seed {seed}: the p99 is {latency:?}"
+    );
 }
 
 #[test]
 fn retries_of_a_burst_displace_no_new_entries_with_short_rounds() {
-    check_retries(SHORT_ROUND);
+    for seed in [get_default_seed(), 0, 1] {
+        check_retries(SHORT_ROUND, seed);
+    }
 }
 
 #[test]
 fn retries_of_a_burst_displace_no_new_entries_with_long_rounds() {
-    check_retries(ROUND_INTERVAL);
+    check_retries(ROUND_INTERVAL, get_default_seed());
+}
+
+/// The estimates of fast producers grow to several times the capacity, and their lanes take the retries.
+#[test]
+#[should_panic(expected = "slow recovery")]
+fn known_issue_retries_of_a_burst_cause_a_further_slow_height() {
+    (6..22).for_each(|seed| check_retries(ROUND_INTERVAL, seed));
 }
 
 /// The first producers have no shortage of their own, so only the duration of a height shows it.

@@ -23,7 +23,14 @@ pub struct Clients {
 
 impl Clients {
     pub fn start(node_count: u32, round_interval: Duration, uplink_mbit_per_second: u32) -> Self {
-        let mut network = Network::start(node_count);
+        Self::from_network(Network::start(node_count), round_interval, uplink_mbit_per_second)
+    }
+
+    pub fn from_network(
+        mut network: Network,
+        round_interval: Duration,
+        uplink_mbit_per_second: u32,
+    ) -> Self {
         network.parameters = Parameters::create_defaults(round_interval.as_millis() as u64);
         network.uplink_mbit_per_second = uplink_mbit_per_second;
         (network.has_votes, network.has_admission_control, network.hedge_count) = (true, true, 4);
