@@ -20,10 +20,12 @@ These alternatives were compared by reasoning:
 
 ## Directories of earlier releases
 
-Those have no owner until this release first starts on them, so a key that was replaced before then went undetected. Treating every such log as incomplete would stop each chain whose validators upgrade during a pause. The first start therefore marks only two kinds of log: an unused one, and one whose last write precedes the last change of `identity.key`. A validator that ran until its upgrade has neither. The mark keeps the records, since the key may only have been written again.
+Those have no owner until this release first starts on them, so a key that was replaced before then went undetected. Treating every such log as incomplete would stop each chain whose validators upgrade during a pause. The first start therefore marks only a log whose last write precedes the last change of `identity.key`. `init` writes the log after the key, and a validator writes it until its upgrade. The mark keeps the records, since the key may only have been written again.
 
 The times can only add a mark. They miss a key that keeps its old modification time and its inode's creation time, if the log's metadata was changed too, and a key with which an earlier release has already started.
 
 `unused_log_without_an_owner_is_incomplete_for_a_restored_identity` and `used_log_without_an_owner_is_incomplete_only_for_a_newer_identity` show it.
 
-The cost is one restart fence for a node whose key file is written anew at each start. If over a third of the validators do that and upgrade together, or launch a chain with unused keys of an earlier release, they need `dervanta recover`.
+The cost is one restart fence for a node whose key file is written anew at each start. If over a third of the validators do that and upgrade together, they need `dervanta recover`.
+
+A first version also marked every unused log. A model testing this fix then could not launch a chain with keys that the previous release had registered. `restored_identity_never_inherits_the_log_of_another` requires such a log to be complete.

@@ -236,11 +236,10 @@ impl KeyDirectory {
             |path: PathBuf| path.metadata().map_err(|cause| KeyError::Io { path, cause });
         let key = read_metadata(self.directory.join(IDENTITY_FILE_NAME))?;
         let log = read_metadata(self.get_safety_log_path())?;
-        let write_time = (log.mtime(), log.mtime_nsec());
         // A restore can preserve the modification time, and then shows only in the inode's times. A
-        // recursive chown changes the inodes of both files.
-        let has_only_key_changed = (log.ctime(), log.ctime_nsec()) <= write_time
-            && (key.ctime(), key.ctime_nsec()) > write_time;
+        // recursive chown changes the inodes of both files, whereas a log's own rename follows its write.
+        let has_only_key_changed = log.ctime() <= log.mtime() + 1
+            && (key.ctime(), key.ctime_nsec()) > (log.ctime(), log.ctime_nsec());
         let content_time = key.modified().ok().max(key.created().ok());
         Ok(has_only_key_changed || content_time > log.modified().ok())
     }

@@ -23,23 +23,22 @@ pub(crate) fn bind_safety_log(path: &StoragePath) -> Result<()> {
 }
 
 /// Binds a log without an owner to the identity of the locked `keys`. It first marks the log as
-/// incomplete, unless a node has used it since the last change of `identity.key`.
+/// incomplete if `identity.key` has changed since that was created or last written.
 fn adopt_safety_log(keys: &KeyDirectory) -> Result<()> {
     let path = keys.get_safety_log_path();
-    if !keys.check_safety_log_owner()? && path.exists() {
-        // An open can truncate the log, and so change its times.
-        let is_identity_newer = keys.is_identity_newer_than_log()?;
-        if let OpenedSafetyLog::Intact { mut log, records } = SafetyLog::open(path)?
-            && (is_identity_newer || records.is_empty())
-        {
-            tracing::warn!(
-                event = "safety_log_incomplete",
-                "the safety log names no owner, and is unused or older than identity.key, so it may \
-                 be another identity's"
-            );
-            log.append(&encode_versioned(&SafetyRecord::MarkedIncomplete))?;
-            log.sync()?;
-        }
+    // An open can truncate the log, and so change its times.
+    if !keys.check_safety_log_owner()?
+        && path.exists()
+        && keys.is_identity_newer_than_log()?
+        && let OpenedSafetyLog::Intact { mut log, .. } = SafetyLog::open(path)?
+    {
+        tracing::warn!(
+            event = "safety_log_incomplete",
+            "the safety log names no owner, and is older than identity.key, so it may be another \
+             identity's"
+        );
+        log.append(&encode_versioned(&SafetyRecord::MarkedIncomplete))?;
+        log.sync()?;
     }
     Ok(keys.bind_safety_log_owner()?)
 }
@@ -103,6 +102,18 @@ mod tests {
         );
     }
 
+    fn read_time(path: &Path) -> std::time::SystemTime {
+        path.metadata().unwrap().modified().unwrap()
+    }
+
+    /// Copies the key in a later tick of the file system's clock than the last write of the log.
+    fn replace_identity(source_directory: &Path, key_directory: &Path) {
+        let key_path = key_directory.join("identity.key");
+        while read_time(&key_path) <= read_time(&key_directory.join("safety.log")) {
+            fs::copy(source_directory.join("identity.key"), &key_path).unwrap();
+        }
+    }
+
     fn load_state(key_directory: &Path) -> SafetyState {
         lock_safety_log(key_directory).unwrap().2
     }
@@ -140,7 +151,6 @@ mod tests {
                 ["new", "successor"].map(|name| directory.path().join(name));
             let log_path = KeyDirectory::create(&key_directory).unwrap().get_safety_log_path();
             if !has_owner_file {
-                sign_at_height(&key_directory, Height(1));
                 fs::remove_file(key_directory.join("safety-log-owner.json")).unwrap();
                 assert!(!load_state(&key_directory).is_incomplete());
             }
@@ -166,8 +176,7 @@ mod tests {
         let key_directory = directory.path().join("new");
         KeyDirectory::create(&key_directory).unwrap();
         fs::remove_file(key_directory.join("safety-log-owner.json")).unwrap();
-        fs::copy(former_directory.join("identity.key"), key_directory.join("identity.key"))
-            .unwrap();
+        replace_identity(&former_directory, &key_directory);
         let is_complete =
             lock_safety_log(&key_directory).is_ok_and(|(.., state)| !state.is_incomplete());
         assert!(!is_complete, "the log passes as current");
@@ -179,14 +188,12 @@ mod tests {
         {
             let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
             let (former_directory, ..) = create_used_log(directories[0].path());
-            let (key_directory, log_path, _) = create_used_log(directories[1].path());
+            let (key_directory, ..) = create_used_log(directories[1].path());
             fs::remove_file(key_directory.join("safety-log-owner.json")).unwrap();
             let [source_path, key_path] =
                 [former_directory, key_directory.clone()].map(|path| path.join("identity.key"));
-            let read_time = |path: &Path| path.metadata().unwrap().modified().unwrap();
-            // The file system's clock advances in steps.
-            while is_replaced && read_time(&key_path) <= read_time(&log_path) {
-                fs::copy(&source_path, &key_path).unwrap();
+            if is_replaced {
+                replace_identity(source_path.parent().unwrap(), &key_directory);
             }
             if keeps_modification_time {
                 fs::File::open(&key_path).unwrap().set_modified(read_time(&source_path)).unwrap();

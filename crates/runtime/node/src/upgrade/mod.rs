@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use dervanta_chain::genesis::Genesis;
 use dervanta_chain::{UpgradeReport, UpgradeTrust, has_node_data, needs_upgrade, prepare_upgrade};
-use dervanta_storage::{DirectoryLock, LogOrigin, SafetyLog, StoragePath};
+use dervanta_storage::{DirectoryLock, StoragePath};
 use dervanta_types::clock::get_unix_time_ms;
 
 use crate::keys::KeyDirectory;
@@ -36,11 +36,9 @@ pub fn upgrade_node(
     keys.check_chain(genesis.chain_id)?;
     keys.check_safety_log_owner()?;
     let _lock = DirectoryLock::acquire(key_directory).context("the node must be stopped")?;
-    let log_path = keys.get_safety_log_path();
-    let needs_confirmation = SafetyLog::read_origin(log_path.clone())? == Some(LogOrigin::Unknown);
-    let report = upgrade_files(genesis, &log_path.clone().into(), &data_directory.into(), options)?;
-    // The operator has confirmed that this log is the identity's current one, even if it is unused.
-    if needs_confirmation && SafetyLog::read_origin(log_path)? == Some(LogOrigin::Original) {
+    let log_path = keys.get_safety_log_path().into();
+    let report = upgrade_files(genesis, &log_path, &data_directory.into(), options)?;
+    if options.is_log_confirmed {
         keys.bind_safety_log_owner()?;
     }
     Ok(report)
