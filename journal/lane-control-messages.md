@@ -34,3 +34,13 @@ With those links and 500 ms rounds, the old code sent 97 statuses, 24 requests a
 ## Cost
 
 While the trees are congested, a batch whose push is lost arrives up to `D` later, and up to `4 D` later in a pause. Faulty parents of five lanes can cause that at one node until its trial pulls have replaced them. The slowest repair in the tests takes 1.49 s instead of 1.44 s, against a bound of 1.5 s. A batch that no push delivers still costs one request, so requests are bounded only by the number of batches and by their timeouts.
+
+## Standby terms under congestion
+
+In a run of 960 validators with a limited packet rate, the first fix cut a node's statuses after an attack from 138 to 7 a second. Standby tickets still went on for 25 s after the producers were released. My explanation, which that run does not confirm: late batches make final blocks omit lanes, and that evidence needed no probe. A node whose trees are congested now sends the probe in that case too.
+
+`standby_terms_end_with_the_pause_of_the_producers_on_congested_links` counts the terms that open 5 to 20 s after a release. With the seeds 3, 0 and 4 they fell from 10, 9 and 9 to 0, 4 and 5, so seed 4 misses its bound of 4. The cost: while the producers are really paused and most mesh peers need over `D` to answer, a congested node opens no standby term.
+
+## Open
+
+In that run, 70% of the bytes were pulled under the attack, each node received 1.5 to 1.8 times the blocks' bytes, and blocks held 1.7 times the usual bytes for each receipt. A likely cause of the pulls is that a standby producer is not yet connected to the roots, so its batches enter the trees elsewhere. The lanes' test network dials at once, and does not show that.

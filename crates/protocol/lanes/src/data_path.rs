@@ -192,7 +192,9 @@ impl DataPath {
 
     fn open_standby_term(&mut self, failure: LaneFailure) {
         if let Some((id, ticket)) = self.local_ticket.poll_ticket(&mut self.env, |env| {
-            failure == LaneFailure::Final || self.dissemination.poll_probe(env)
+            // Congestion makes blocks omit lanes too, and standby terms would add to it.
+            (failure == LaneFailure::Final && !self.dissemination.is_congested(env))
+                || self.dissemination.poll_probe(env)
         }) {
             self.dissemination.spread_ticket(&mut self.env, None, id, ticket);
             self.env.actions.push(Action::ReportStandbyTerm(id));

@@ -125,6 +125,11 @@ impl Dissemination {
         self.poll_early_tickets(env);
     }
 
+    /// Returns whether the pushes of most lanes are late.
+    pub fn is_congested(&self, env: &Environment) -> bool {
+        self.trees.is_congested(env)
+    }
+
     pub fn remove_peer(&mut self, peer: ValidatorId) {
         self.trees.remove_peer(peer);
         self.puller.remove_peer(peer);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::clients::{Clients, SHORT_ROUND};
 use crate::network::{Network, SECOND};
 
 /// Returns the number of statuses, batch requests and subscriptions of 128 nodes in 10 s of load,
@@ -42,5 +43,23 @@ fn control_messages_back_off_in_a_pause_on_congested_links() {
     assert!(
         paused_count <= 2 * usual_count,
         "paused_count is {paused_count}, expected at most twice the usual {usual_count}"
+    );
+}
+
+/// The producers are paused for 5 s. The links stay congested, so blocks go on omitting lanes.
+#[test]
+fn standby_terms_end_with_the_pause_of_the_producers_on_congested_links() {
+    let mut network = Clients::start(104, SHORT_ROUND, 100).network;
+    (network.link_jitter, network.push_delay) = (SECOND, SECOND);
+    let terms = network.schedule.get_scheduled_terms().iter();
+    network.pause_nodes(terms.map(|term| term.producer).collect(), 5 * SECOND);
+    network.offer_load(20, 80, 10 * SECOND);
+    let first_count = network.standby_terms.len();
+    network.offer_load(20, 80, 15 * SECOND);
+    let later_count = network.standby_terms.len() - first_count;
+    println!("first_count {first_count}, later_count {later_count}");
+    assert!(
+        first_count > 0 && later_count <= 4,
+        "later_count is {later_count}, expected at most 4"
     );
 }
