@@ -243,7 +243,6 @@ mod tests {
         [(operation, Vec::new()), (Operation::CancelListing { item: ItemId(0) }, extensions)].map(
             |(operation, extensions)| {
                 let (sender, expiry, max_fee) = (AccountId(1), Height(1), Some(Amount(1)));
-                let extensions = extensions.into();
                 let body =
                     TransactionBody { sender, expiry, salt: 0, max_fee, operation, extensions };
                 format_prefix(&body).unwrap()
