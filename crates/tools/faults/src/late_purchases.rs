@@ -15,6 +15,12 @@ use super::runner::Runner;
 /// The load also buys tickets of the draw, and must not sell it out.
 const TICKET_CAP: u32 = 100_000;
 
+#[derive(Clone, Copy)]
+struct BlockTime {
+    timestamp_ms: u64,
+    is_congested: bool,
+}
+
 impl Runner {
     pub async fn buy_after_close(&mut self) -> Result<()> {
         let start_height = self.known_height;
@@ -27,12 +33,29 @@ impl Runner {
         let unclosed_id = self.submit_late_purchase(&purchase).await?;
         let timeout = self.timing.get_ready_timeout();
         let record = self.probe.client.wait_for_settlement(draw, timeout).await?.value;
+        let settlement_time_ms = get_unix_time_ms();
         let DrawStatus::Settled { closing_height, .. } = record.status else {
             bail!("draw {draw} has status {:?}", record.status)
         };
         let parent_height = closing_height.get_previous().context("the closing height is 0")?;
-        let closing_time_ms = self.compute_closing_time_ms(start_height, parent_height).await?;
-        ensure!(closing_time_ms < sale_end_ms, "block {parent_height} left draw {draw} open");
+        let blocks = self.fetch_block_times(start_height, parent_height).await?;
+        let parameters = &self.genesis.header.parameters;
+        ensure!(
+            compute_closing_time_ms(parameters, &blocks) < sale_end_ms,
+            "block {parent_height} left draw {draw} open"
+        );
+        let deadline_ms = compute_closing_deadline_ms(parameters, &blocks, sale_end_ms);
+        let parent_time_ms = blocks.last().context("the draw closed in block 1")?.timestamp_ms;
+        ensure!(
+            parent_time_ms < deadline_ms,
+            "block {parent_height} left draw {draw} open at {parent_time_ms}; expected its close \
+             at {deadline_ms}"
+        );
+        let max_time_ms = deadline_ms + 2 * self.timing.max_block_gap.as_millis() as u64;
+        ensure!(
+            settlement_time_ms <= max_time_ms,
+            "draw {draw} was settled at {settlement_time_ms}; expected at most {max_time_ms}"
+        );
 
         self.wait_for_term(&self.cluster.liars.clone()).await?;
         let closed_id = self.submit_late_purchase(&purchase).await?;
@@ -55,27 +78,23 @@ impl Runner {
         Ok(())
     }
 
-    /// Returns the closing time of `height`, which a gap since before `start_height` may have delayed.
-    /// After a pause it is a lower bound, since it ignores attestations.
-    async fn compute_closing_time_ms(&self, start_height: Height, height: Height) -> Result<u64> {
+    /// Returns the blocks up to `height` that can delay a draw which was created after `start_height`.
+    async fn fetch_block_times(
+        &self,
+        start_height: Height,
+        height: Height,
+    ) -> Result<Vec<BlockTime>> {
         let parameters = &self.genesis.header.parameters;
         let first_height =
             start_height.0.saturating_sub(parameters.count_rounds(MAX_SALE_DELAY_MS));
-        let mut time = ChainTime::default();
-        // The first block counts as height 1, which confirms its timestamp.
-        for (height, position) in (first_height.max(1)..=height.0).map(Height).zip(1..) {
+        let mut blocks = Vec::new();
+        for height in (first_height.max(1)..=height.0).map(Height) {
             let Block { header, lane_batches, .. } =
                 self.cluster.get_client(0).get_block_body(height).await?.block;
-            time = time.compute_next_time(
-                parameters,
-                ProtocolVersion::LATEST,
-                Height(position),
-                header.timestamp_ms,
-                is_block_congested(parameters, &header.lanes, &lane_batches),
-                0,
-            );
+            let is_congested = is_block_congested(parameters, &header.lanes, &lane_batches);
+            blocks.push(BlockTime { timestamp_ms: header.timestamp_ms, is_congested });
         }
-        Ok(time.get_closing_time_ms())
+        Ok(blocks)
     }
 
     /// Returns the draw, and its close time plus the close tolerance.
@@ -119,5 +138,62 @@ impl Runner {
             }
         }
         Ok(transaction.body.compute_id(&self.probe.client.get_chain_id()))
+    }
+}
+
+/// Returns the closing time of the last of `blocks`. After a pause it is a lower bound, since it
+/// ignores attestations.
+fn compute_closing_time_ms(parameters: &Parameters, blocks: &[BlockTime]) -> u64 {
+    // The first block counts as height 1, which confirms its timestamp.
+    let heights = (1..).map(Height);
+    let time = blocks.iter().zip(heights).fold(ChainTime::default(), |time, (block, height)| {
+        let BlockTime { timestamp_ms, is_congested } = *block;
+        let version = ProtocolVersion::LATEST;
+        time.compute_next_time(parameters, version, height, timestamp_ms, is_congested, 0)
+    });
+    time.get_closing_time_ms()
+}
+
+/// Returns the timestamp from which no block may leave a draw with `sale_end_ms` open. It does not
+/// use the ledger's rule, and permits only the grace periods of the gaps and congestion in `blocks`.
+fn compute_closing_deadline_ms(
+    parameters: &Parameters,
+    blocks: &[BlockTime],
+    sale_end_ms: u64,
+) -> u64 {
+    let max_interval_ms = parameters.round_interval_ms + parameters.get_close_tolerance_ms();
+    let (mut gap_end_ms, mut congestion_end_ms, mut parent_time_ms) = (0, 0, 0);
+    for &BlockTime { timestamp_ms, is_congested } in blocks {
+        let is_gap = timestamp_ms > parent_time_ms + max_interval_ms;
+        if is_gap || (is_congested && timestamp_ms < gap_end_ms) {
+            gap_end_ms = timestamp_ms + CLOSING_GRACE_MS;
+        }
+        if is_congested {
+            congestion_end_ms = timestamp_ms.min(sale_end_ms) + CLOSING_GRACE_MS;
+        }
+        parent_time_ms = timestamp_ms;
+    }
+    gap_end_ms.max(congestion_end_ms).clamp(sale_end_ms, sale_end_ms + MAX_SALE_DELAY_MS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deadline_permits_one_grace_period_after_a_gap_or_congestion() {
+        let parameters = Parameters { round_interval_ms: 1000, ..Parameters::default() };
+        let compute_deadline_ms = |missing_seconds: &[u64], congested_seconds: &[u64]| {
+            let seconds = (100..130).filter(|second| !missing_seconds.contains(second));
+            let blocks = Vec::from_iter(seconds.map(|second| BlockTime {
+                timestamp_ms: second * 1000,
+                is_congested: congested_seconds.contains(&second),
+            }));
+            compute_closing_deadline_ms(&parameters, &blocks, 125_000)
+        };
+        assert_eq!(compute_deadline_ms(&[], &[]), 125_000);
+        assert_eq!(compute_deadline_ms(&[], &[118]), 128_000);
+        assert_eq!(compute_deadline_ms(&[], &[124, 129]), 135_000);
+        assert_eq!(compute_deadline_ms(&Vec::from_iter(112..122), &[]), 132_000);
     }
 }

@@ -13,6 +13,7 @@ mod expectations;
 mod group_threshold;
 mod late_purchases;
 mod lost_archives;
+mod lost_purchases;
 mod node_log;
 mod options;
 mod participation;

@@ -10,11 +10,13 @@ use dervanta_devnet::Devnet;
 use dervanta_load::{BenchControl, BenchOptions, BenchReport, Mix, run_controlled_bench};
 use dervanta_plan::{GroupSize, NodeSets, ResumeLimit, Selector, Step};
 use dervanta_types::Height;
+use dervanta_types::clock::get_unix_time_ms;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::audit::Audit;
 use super::cluster::Cluster;
+use super::lost_purchases::{PurchaseLimits, list_lost_purchases};
 use super::probe::Probe;
 use super::runner::{Runner, Timing, Turnover};
 use super::schedules::Schedule;
@@ -74,13 +76,23 @@ impl Run<'_> {
             bail!("the load ended before it started");
         }
 
-        let result = self.execute_plan(&mut runner).await;
+        let mut first_fault_time_ms = u64::MAX;
+        let result = self.execute_plan(&mut runner, &mut first_fault_time_ms).await;
         let are_steps_complete = self.record_failure(result).is_some();
         control.stop_load.cancel();
         let result = load.join_next().await.context("the load has no task")??;
         runner.measurements.bench = self.record_failure(result);
         if let Some(report) = &runner.measurements.bench {
             self.check_load(report);
+            let round_interval =
+                Duration::from_millis(runner.genesis.header.parameters.round_interval_ms);
+            let limits = PurchaseLimits {
+                round_interval,
+                healthy_delay: round_interval * self.options.timeout_factor,
+                max_delay: runner.timing.max_block_gap,
+                first_fault_time_ms,
+            };
+            self.failures.extend(list_lost_purchases(&report.timeline, &limits));
         }
         if are_steps_complete {
             self.record_failure(runner.expect_ready().await);
@@ -166,10 +178,13 @@ impl Run<'_> {
     }
 
     /// Executes the phases between the checks with which every schedule starts and ends.
-    async fn execute_plan(&self, runner: &mut Runner) -> Result<()> {
+    async fn execute_plan(&self, runner: &mut Runner, first_fault_time_ms: &mut u64) -> Result<()> {
         let mut step_count = 0;
         let mut execute_step = async |runner: &mut Runner, step: &Step| {
             step_count += 1;
+            if !matches!(step, Step::ExpectProgress(_) | Step::ExpectReady) {
+                *first_fault_time_ms = get_unix_time_ms().min(*first_fault_time_ms);
+            }
             let description = format!("step {step_count}, {step:?}");
             eprintln!("{}: {description}", self.schedule.name);
             runner.execute_step(step).await.context(description)

@@ -109,6 +109,8 @@ pub struct TransactionRecord {
     pub scheduled_ms: u64,
     /// Time from the scheduled send time until the transaction was signed and given to the SDK.
     pub send_lag: Duration,
+    /// The close time of the draw whose tickets it buys.
+    pub close_time_ms: Option<u64>,
     /// What the client learned.
     pub outcome: SendOutcome,
     /// Time from the scheduled send time to the verified receipt; `None` without a receipt.

@@ -107,6 +107,7 @@ mod tests {
             id: dervanta_types::TransactionId([0; 32]),
             scheduled_ms: 0,
             send_lag: Duration::ZERO,
+            close_time_ms: None,
             outcome: SendOutcome::Unknown,
             latency: None,
             tags: Default::default(),

@@ -180,6 +180,7 @@ impl<'a> Sender<'a> {
                 id: body.compute_id(&chain_id),
                 scheduled_ms: origin_ms + offset.as_millis() as u64,
                 send_lag: Duration::ZERO,
+                close_time_ms: scheduled.close_time_ms,
                 outcome: SendOutcome::Unknown,
                 latency: None,
                 tags: TransactionTags { is_closing_purchase, is_tracked, is_diverted },

@@ -139,6 +139,7 @@ impl TestHistory {
             id,
             scheduled_ms: 0,
             send_lag: Default::default(),
+            close_time_ms: None,
             outcome,
             latency: None,
         };

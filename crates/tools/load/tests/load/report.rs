@@ -36,6 +36,7 @@ fn create_final_record(scheduled_ms: u64, height: u64, latency_ms: u64) -> Trans
         tags: Default::default(),
         id: TransactionId([0; 32]),
         send_lag: Duration::ZERO,
+        close_time_ms: None,
         scheduled_ms,
         outcome: SendOutcome::Final {
             fee: Some(dervanta_types::Amount(1)),
