@@ -36,3 +36,23 @@ Of two runs on one build, one passed in 6 minutes, and the other took over 20 an
 - After the load had ended, the client's height stood still. If the statements took over 40 blocks, it signed only expired transactions, and reported a liveness timeout of a running chain.
 
 `invalid-shares` needs a connected member of the selected group, so it can still miss its step.
+
+## A later review
+
+A model that read the tests' history found further checks that had been weakened after a failure. None of the stricter ones has failed so far.
+
+| Check | Weakness | Now |
+| --- | --- | --- |
+| Expiries in fault schedules | One `draw_closed` excused any transaction. | Only a purchase is excused, and only if the chain ran for less than the longest block gap between its send and the close time. Before the first fault and without an overload, the limit is one round, times the timeout factor. |
+| The simulator's recovery | It excused all evidence, and every purchase after its close time. | Evidence needs a receipt while its offender is a validator. Without faulty validators, so does a purchase whose draw is open for four rounds and ten network delays after the faults. |
+| The close in `late-purchases` | The ledger's own code computed the expected time. | A second rule permits one grace period after a gap or congestion, and the settlement has a deadline on the wall clock. |
+| Latency under an attacker | A client avoided every node that the attacker had chosen, at no cost. | It picks any correct node, and loses a hedge delay at each paused one. The bounds are the same. |
+| The diagnosis of empty blocks | It was read once, 2 s after height 5 instead of at height 7. | It must start by then, and last at every event until a block has entries. |
+
+Height 7 cannot return: standby terms fill block 6, so the chain really runs then. The diagnosis starts after block 4, so the test still covers a further empty block.
+
+The review proposed to excuse only a purchase that was sent after the close. The load sends none, and a purchase that meets a stopped chain or a lost producer may miss its draw, so that rule would fail correct runs. After a fault, a purchase of the last seconds is thus still excused, which includes nearly all of the load's short draws.
+
+With 7 nodes and the default rate, at a load average of 160 to 220 on 32 cores, `kill-minority` passed. `lost-archives` and `restart-all` failed the older rule, with 31 and 3 expiries after `overloaded` (one run each, seed 1). In `lost-archives`, 1,474 further purchases expired as `draw_closed` while every block was final in view 0, and the new rule excused them all.
+
+The study still takes the first receipt of five nodes, since an SDK polls that many after a second. The adversary's random mixes still omit the behaviours that earn a ban or take many heights, and `liars:all` runs each by itself. Nothing ran the two long tests, so `./dev test long` does.

@@ -14,12 +14,13 @@ use dervanta_node_core::{
 };
 use dervanta_storage::{SafetyLog, StoragePath};
 use dervanta_types::encoding::encode_versioned;
-use dervanta_types::{DrawId, Height, TransactionId, ValidatorId, Vote};
+use dervanta_types::{Height, TransactionId, ValidatorId, Vote};
 use rand::RngExt;
 
 use crate::host::{SimulatedHost, SimulatedThread};
 use crate::inventory::Inventory;
 use crate::log_mirror::LogMirror;
+use crate::simulation::Purpose;
 use crate::{Corruption, NodeSettings, Random};
 
 /// Index of a node. Node `i` runs validator `i`, and the second instances of twins follow.
@@ -82,7 +83,7 @@ pub(crate) struct Process {
     /// If set, the process crashes during a later write of its safety log, or right after it.
     pub crash_probability: Option<f64>,
     /// Transactions that this process has accepted. A purchase that producers check has its draw.
-    pub submissions: Vec<(TransactionId, Option<DrawId>)>,
+    pub submissions: Vec<(TransactionId, Option<Purpose>)>,
 }
 
 impl Process {

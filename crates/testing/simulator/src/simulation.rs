@@ -23,6 +23,7 @@ use dervanta_types::{
 use rand::SeedableRng;
 
 use crate::checker::Checker;
+use crate::clock::GENESIS_TIMESTAMP_MS;
 use crate::cpu_model::CpuModel;
 use crate::dial_model::DialModel;
 use crate::genesis::SimulatedGenesis;
@@ -38,6 +39,13 @@ use crate::workload::{Workload, create_body};
 use crate::{
     Corruption, Envelope, Membership, NodeIndex, Random, SimulationConfig, Statistics, Violation,
 };
+
+/// What a transaction is for, if nodes drop it once that is obsolete.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    Purchase(DrawId),
+    Ejection(ValidatorId),
+}
 
 /// A network of nodes in virtual time. Safety is checked at every output of every node.
 pub struct Simulation {
@@ -222,11 +230,11 @@ impl Simulation {
             process.host.post_output(Output::Lanes(Input::Request(request)));
         }
         // A producer drops a purchase once its draw has closed, and evidence once it is of no use.
-        let operation = &transaction.body.operation;
-        if !has_admission || !matches!(operation, Operation::SubmitEvidence(_)) {
-            let draw = operation.get_purchase().filter(|_| has_admission).map(|(draw, _)| draw);
-            process.submissions.push((id, draw));
-        }
+        let purpose = match &transaction.body.operation {
+            Operation::SubmitEvidence(evidence) => Some(Purpose::Ejection(evidence.offender)),
+            operation => operation.get_purchase().map(|(draw, _)| Purpose::Purchase(draw)),
+        };
+        process.submissions.push((id, purpose.filter(|_| has_admission)));
         self.trace_event(format_args!("node {index} accepts {id}: {:?}", transaction.body));
         let result = self.finish_step(index, Ok(()));
         self.defer_result(result);
@@ -262,20 +270,27 @@ impl Simulation {
 
     /// Submits a transaction, and runs until every running correct node has executed a new block,
     /// has a final fence, and has seen each transaction that it accepted become final. With real
-    /// keys, a purchase is exempt once its draw's `close_time_ms` has passed.
+    /// keys, evidence is exempt once its offender has left the validator set. A purchase is exempt
+    /// after its draw's `close_time_ms`, if that was under four rounds and ten network delays after
+    /// this call, or if a faulty validator can have delayed it.
     pub fn run_until_recovered(&mut self, timeout: Duration) -> Result<Duration, Violation> {
         let mut pending_nodes = Vec::from_iter(self.iter_correct_nodes());
         pending_nodes.iter().find_map(|&index| self.submit_transaction(index));
         let old_height = self.get_final_height();
+        let round_interval_ms = self.get_state().get_parameters().round_interval_ms;
+        let inclusion_time = self.get_time() + 10 * self.network_delay;
+        let inclusion_time_ms =
+            GENESIS_TIMESTAMP_MS + inclusion_time.as_millis() as u64 + 4 * round_interval_ms;
         self.run_until(timeout, "recovery", |simulation| {
             let is_recovered = |index: &mut NodeIndex| {
                 let node = &simulation.nodes[*index];
                 let height = node.height;
-                let is_final = |(id, draw): &(TransactionId, Option<DrawId>)| match simulation
+                let is_final = |(id, purpose): &(TransactionId, Option<Purpose>)| match simulation
                     .get_receipt_height(id)
                 {
                     Some(receipt_height) => receipt_height <= height,
-                    None => draw.is_some_and(|draw| simulation.has_close_time_passed(draw)),
+                    None => purpose
+                        .is_some_and(|purpose| simulation.is_exempt(purpose, inclusion_time_ms)),
                 };
                 node.process.as_ref().is_none_or(|process| {
                     height > old_height
@@ -290,12 +305,17 @@ impl Simulation {
         })
     }
 
-    fn has_close_time_passed(&self, draw: DrawId) -> bool {
+    /// Correct validators include a pending purchase by `inclusion_time_ms`.
+    fn is_exempt(&self, purpose: Purpose, inclusion_time_ms: u64) -> bool {
         let state = self.get_state();
-        state
-            .ledger
-            .get_draw(draw)
-            .is_some_and(|draw| draw.terms.close_time_ms < state.tip.timestamp_ms)
+        match purpose {
+            Purpose::Ejection(offender) => !self.is_validator(offender),
+            Purpose::Purchase(draw) => state.ledger.get_draw(draw).is_some_and(|draw| {
+                let close_time_ms = draw.terms.close_time_ms;
+                close_time_ms < state.tip.timestamp_ms
+                    && (close_time_ms < inclusion_time_ms || !self.checker.faulty_ids.is_empty())
+            }),
+        }
     }
 
     /// Returns the virtual time since genesis.

@@ -68,7 +68,14 @@ impl std::fmt::Display for Summary {
 /// A transaction that an entry node has accepted.
 struct Submission {
     entry_node: NodeIndex,
+    /// Time of the client's first attempt.
     time: Duration,
+}
+
+/// A submission that no running node has answered yet.
+enum Attempt {
+    New { start_time: Duration },
+    Repeated(Transaction),
 }
 
 /// A recorded simulation with regions, limited uplinks and fast hosts.
@@ -82,6 +89,8 @@ struct Testbed {
     attacker: Option<Attacker>,
     /// For each node, the transactions that it has accepted under attack, with their times, ascending.
     accepted_transactions: BTreeMap<NodeIndex, VecDeque<(Duration, Transaction)>>,
+    /// The attempts that have met a paused node, with the times of their repetitions, ascending.
+    hedged_attempts: VecDeque<(Duration, Attempt)>,
 }
 
 impl Testbed {
@@ -107,6 +116,7 @@ impl Testbed {
             submissions: BTreeMap::new(),
             attacker: None,
             accepted_transactions: BTreeMap::new(),
+            hedged_attempts: VecDeque::new(),
         }
     }
 
@@ -142,24 +152,39 @@ impl Testbed {
     }
 
     fn run_submission_interval(&mut self) -> Result<(), Violation> {
-        let mut entry_nodes = self.entry_nodes.clone();
         if let Some(attacker) = &mut self.attacker {
             attacker.pause_victims(&mut self.simulation);
-            // A client submits again if its node does not answer.
-            entry_nodes.retain(|index| !attacker.chosen_nodes.contains_key(index));
         }
-        if let Some(&entry_node) = entry_nodes.choose(&mut self.simulation.random)
-            && let Some(id) = self.submit_transaction(entry_node, None)
-        {
-            let time = self.simulation.get_time();
-            self.submissions.insert(id, Submission { entry_node, time });
+        let now = self.simulation.get_time();
+        let mut attempts = vec![Attempt::New { start_time: now }];
+        attempts.extend(self.take_stranded_transactions().into_iter().map(Attempt::Repeated));
+        while let Some((_, attempt)) = self.hedged_attempts.pop_front_if(|(time, _)| *time <= now) {
+            attempts.push(attempt);
         }
-        for transaction in self.take_stranded_transactions() {
-            if let Some(&entry_node) = entry_nodes.choose(&mut self.simulation.random) {
-                self.submit_transaction(entry_node, Some(transaction));
+        attempts.into_iter().for_each(|attempt| self.run_attempt(attempt));
+        self.simulation.run_for(SUBMISSION_INTERVAL / self.block_megabytes.into())
+    }
+
+    /// A client cannot tell a paused node, and tries another one after the SDKs' hedge delay.
+    fn run_attempt(&mut self, attempt: Attempt) {
+        let Some(&entry_node) = self.entry_nodes.choose(&mut self.simulation.random) else {
+            return;
+        };
+        if self.attacker.as_ref().is_some_and(|attacker| attacker.victims.contains(&entry_node)) {
+            let time = self.simulation.get_time() + self.simulation.network_delay / 2;
+            self.hedged_attempts.push_back((time, attempt));
+            return;
+        }
+        match attempt {
+            Attempt::New { start_time } => {
+                if let Some(id) = self.submit_transaction(entry_node, None) {
+                    self.submissions.insert(id, Submission { entry_node, time: start_time });
+                }
+            }
+            Attempt::Repeated(transaction) => {
+                _ = self.submit_transaction(entry_node, Some(transaction))
             }
         }
-        self.simulation.run_for(SUBMISSION_INTERVAL / self.block_megabytes.into())
     }
 
     /// Submits `transaction`, or else a new one, to the node `index`.

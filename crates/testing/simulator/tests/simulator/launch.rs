@@ -131,11 +131,24 @@ fn standby_lanes_start_after_a_restart_while_proposers_and_producers_are_paused(
 fn chain_of_empty_blocks_is_paused_while_restart_fences_wait() -> TestResult {
     let mut simulation = Simulation::new(&SimulationConfig::new(0, 30));
     drop_messages(&mut simulation, &[MessageClass::Forward, MessageClass::Body]);
-    // Standby terms can fill the next block.
-    run_to_height(&mut simulation, Height(5))?;
-    simulation.run_for(Duration::from_secs(2))?;
-    let diagnosis = simulation.get_diagnosis(0).unwrap();
-    assert_eq!((diagnosis.state, diagnosis.reason), (NodeState::Paused, Some(PauseReason::Lanes)));
+    let is_paused = |simulation: &Simulation| {
+        let diagnosis = simulation.get_diagnosis(0).unwrap();
+        (diagnosis.state, diagnosis.reason) == (NodeState::Paused, Some(PauseReason::Lanes))
+    };
+    simulation.run_until(TIMEOUT, "the diagnosis or height 5", |simulation| {
+        is_paused(simulation) || simulation.get_final_height() >= Height(5)
+    })?;
+    simulation.run_until(Duration::from_secs(2), "the diagnosis", is_paused)?;
+    // It must last as long as the blocks are empty. Standby terms can fill one.
+    simulation.run_until(TIMEOUT, "the end of the diagnosis", |simulation| {
+        !is_paused(simulation) || simulation.get_final_height() >= Height(7)
+    })?;
+    let block = &simulation.get_final_block(simulation.get_final_height()).unwrap().block;
+    assert!(
+        is_paused(&simulation) || block.iter_entries().next().is_some(),
+        "{:?}",
+        simulation.get_diagnosis(0)
+    );
 
     simulation.end_faults();
     simulation.run_until_recovered(TIMEOUT)?;
