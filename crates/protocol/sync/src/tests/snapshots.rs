@@ -3,13 +3,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use dervanta_types::Height;
+use dervanta_crypto::Hash;
+use dervanta_types::{Height, ValidatorId};
 
 use super::simulation::Behavior::*;
-use super::simulation::{Behavior, LARGE_CHUNK_COUNT, LARGE_MANIFEST, Simulation, create_manifest};
+use super::simulation::{
+    Behavior, LARGE_CHUNK_COUNT, LARGE_MANIFEST, Simulation, StubVerifier, create_manifest,
+};
 use crate::download::MAX_MINORITY_CHUNK_COUNT;
-use crate::message::SyncRequest;
-use crate::survey::FAR_BEHIND_HEIGHT_COUNT;
+use crate::environment::Environment;
+use crate::message::{Offers, SyncRequest};
+use crate::survey::{FAR_BEHIND_HEIGHT_COUNT, Survey};
 
 const FAULTS: [Behavior; 7] = [
     Silent,
@@ -295,4 +299,23 @@ fn small_network_confirms_a_download_with_its_first_survey() {
     simulation.snapshot_height = Height(480);
     simulation.run_for(95).unwrap();
     simulation.run_until(|state| state.height == Height(240));
+}
+
+/// An archive then waits 60 s for blocks, instead of 10 s.
+#[test]
+#[should_panic(expected = "known issue: a lagging peer counts as retaining the block")]
+fn known_issue_lagging_archive_counts_as_retaining_the_next_block() {
+    let (mut env, peer) = (Environment::new(Hash::ZERO), ValidatorId(1));
+    env.seeds = vec![peer];
+    let mut survey = Survey::start(&mut env, None, None, Height(100), Height(100));
+    // An archive at the requester's height has nothing above it to offer.
+    let offers = Offers {
+        oldest_height: Height(1),
+        snapshots: Vec::new(),
+        certification: None,
+        pinned_proof: None,
+    };
+    survey.handle_offers(&mut env, &mut StubVerifier, peer, offers);
+    let peer_count = survey.count_retaining_peers(Height(101));
+    assert_eq!(peer_count, 0, "known issue: a lagging peer counts as retaining the block");
 }
