@@ -61,3 +61,48 @@ These were reviewed in the code and the manual.
 - **Faulty validators can delay a draw by 10 s, with a standby term or a backlog flag.** The delay does not add up, and changes no ticket's chance. A block cannot tell that from real congestion, in which accepted purchases need the time. This was reviewed in the code.
 - **Draws close late for an hour after a launch, an upgrade from version 3, or a pause with too few witnesses.** Ten processes showed that with three witnesses, and the attestation with four. That is the promised bound, and [no rule can do better](attested-pauses.md).
 - **Thousands of accounts with cheap draws can delay another draw's closing.** The promise covers one creator's backlog, which [real processes confirmed](closing-in-turns.md). A waiting draw sells nothing, and every wait ends. Any order has such a case, since a block's work is bounded.
+
+## Crashes, starvation and stalls
+
+Each line says whether it ran on processes, which were release builds on a busy machine. One limit was a bug: [a copied key blocks a bond](copied-keys-block-a-bond.md).
+
+### Restarts, disks and memory
+
+- **The block of the restart fences holds no account transaction.** One that expires at that height gets a proof of its expiry, and the SDKs' purchases are valid for longer. In four restarts of all 7 to 20 processes, twice with 30% absent, every purchase that was accepted before its close applied, from the second block on.
+- **A confirmation of a checkpoint whose block no node has resumes nothing.** Whoever confirms is trusted, and the manual says to compare first. Four processes stayed paused, and resumed within 4 s of the true confirmation, without a restart.
+- **A node whose known validators have all left needs a current seed or a history store.** It takes nothing from forgers, and finding a peer without any address would be a new capability. Read only.
+- **A true pin at a pruned height no longer stops the start.** A pruning process voted with the true one, and exited with a false one.
+- **A panic of the index aborts the node, and a failed allocation there does so at each start.** On processes, none of 1,458 flipped bits in tables and manifests caused either. A manifest with false content and a recomputed checksum caused both. The hook then disabled the history for the next run, except after the allocation. No disk fault produces such a file, and deleting the index removes it.
+- **Many files whose reads never return block a node's other disk reads.** That is a failed disk. With 14 or 20 such segments, a process answered 429 for other old blocks, and still voted, accepted a transfer, and served its status, current state and recent blocks. It recovered with the files. One such segment delayed nothing else.
+- **The largest results and full send queues can exceed a small memory limit.** The results are a known issue with a test. The queues have a stated bound, at which the slowest link is reset. Read only.
+- **A pause in which views time out grows the safety log.** A fresh block needs every skip certificate, so a bound needs another finality rule. At 10,000 validators it is a computed 29 MB in the seven days after which operators act anyway. Ten processes resumed within 2 s after over 89 views and a restart.
+- **The index falls behind 30,000 tx/s.** That is ten times the promised load, execution does not wait for it, and each answer states its height. [Tuning](index-compaction.md) left no margin either. Read only.
+- **The explorer downloads a settled draw's whole ticket list.** Only that list proves the winners, and a shared result would be [a new capability](draw-results.md). A node now builds a large list's tree [once](large-records-loaded-once.md), and finds a buyer by binary search. Read only.
+
+### Faulty validators
+
+- **Eight censoring producers delay the transactions of a network with few entry nodes.** The delay ends with the first correct successor, and with 30% faulty all eight are so for 0.007% of the time. With 27 processes and an observer as the only entry node, blocks took transactions after 7 to 18 s instead of 2 to 4 s, and after 37 to 54 s during the first terms of the chain. None expired. Producers that only appear full are tried last, which was read only.
+- **A flood of invalid row sums delays a collector by a computed 0.7 s, and can suspend the repairs from distant validators.** Neighbours have their own budget, and each liar is banned. Read only.
+- **An attacker that disables a volunteer within a network delay pauses the chain.** The promise excepts it, since every collector must announce itself. Volunteers that liars keep active, and predictable collectors in a small set, cost only messages and time. Read only.
+- **A producer can no longer charge another key's grant.** A grant's queue is a hash of the payer and of the key that signed. Read only, beside its test.
+- **Modified software earns the full pay by signing late, and six aggregators can suspend a row's roles.** With default epochs neither lowers a correct validator's pay, and the promise excepts late signing. A signature cannot show when it was made. Read only.
+- **Faulty validators can exhaust a low descriptor limit, the shared reassembly buffers and a seed's guest slots.** The supplied service sets a sufficient limit. Neighbours have private buffers, over which batches still spread, and votes need none. The promise excepts the guest slots. Read only.
+- **Faulty validators no longer dominate an observer's first hops.** It uses [its own sources and relays](captured-observer.md). Read only.
+- **Thousands of funded accounts, or a client that does not mark its retries, get more of an overloaded node.** The excess still gets 429, and no order among senders is promised. Without identities, a node cannot tell them from new players. Read only.
+- **Validators can keep a node's check of forwarded entries busy, and exhaust its limits for serving.** One check of about 64 KiB for each queue runs at a time, so a batch waits for at most one. Peers take turns, and the upload budget bounds the sum of subscriptions and pulls. Read only; no test behaviour does this.
+- **A proposer that deceives few nodes escapes slashing, and two notarized blocks cost a view.** Evidence is best effort, and safety does not use it. With three such liars among ten processes, 5 of 20 blocks took view 1, and all three were slashed. No test behaviour splits both views on purpose.
+- **Liars can merge or split regions, or hold one sector, and a moved node can keep its region.** Regions select only routes and one lane's producer, and an operator can set one. Read only.
+- **A member that misses a whole key setup can hold a bad share.** The assumptions count it as crashed in that group. Publicly verifiable dealings would be a new protocol. Read only.
+- **A dealer with an accomplice can get a group discarded.** Each time forfeits a bond. Trusted groups stay at their minimum and still sign, and the promise excepts the exits that wait. Read only.
+
+### Failures without a recorded cause
+
+- **Receipts came 108 s late after a pause of 60 s at 3,000 tx/s.** Three runs of four processes paused for 50 s, at load averages of 90 to 225. Most of the backlog had its receipts within 30 s. But 1.4% to 5.1% of all transactions expired, most after a 429, so each run failed. In the third, a probe's retries were refused for lack of spare CPU time, and so were some new transactions. That is the known issue of saturated hosts. No run had idle cores. The other case, beside 33,000 reads a second, was of a reverted prototype.
+- **Only 98.9% applied with paused producers, and 1.6% got no answer after four silent crashes.** The generator's deliberate races fail about 1% without any fault. A shortage of CPU time [reproduces](standby-lanes.md) the second figure. With 4 of 14 processes paused at 1,500 tx/s, all were answered and 99.0% applied. The original 12,000 tx/s were not run.
+- **`free-riders` once had a p99 of 26 s.** That run had a view change, which probably delayed over 1% of its transactions. On ten processes it had none in 130 blocks, and a p99 of 2.9 s. The cause of that view change stays unknown.
+- **A simulated attack on producers and aggregators let a transaction expire.** Eleven simulations at 128 validators, with three seeds, had no expiry. A traced [similar case](only-copy-at-a-paused-node.md) had its only copy at a paused node, as suspected.
+- **Shorter timers failed three simulator tests.** They were [not adopted](cheaper-heights.md), and the causes were not searched again. Read only.
+- **An indexed archive with 200 million items peaked at 9.8 GiB.** The index's tree of owners [alone raises the peak](index-compaction.md) to 9.0 GiB at that size, which is far above the reference state. Read only. No run has excluded a slow growth of archives.
+- **Of 3,024 restarted validators, 25 never synced.** They [equal the restarts of two hosts](restart-time.md), which points to those hosts. It needs 10,000 validators, and was not run again.
+- **A node of a joining test exited without a logged cause.** No log remains, and the test now prints the exit status. Sixty new observers on processes all synced, and none exited. The cause stays unknown.
+- **One flipped bit of the index missed a timeout of 10 s.** Each of the 1,458 starts above served the history within 20 s. The cause stays unknown.
