@@ -29,3 +29,5 @@ A model testing the clients found these in a later round.
 | A draw or a table with a foreign item blamed the first item. | The explanation took the first named record. | It skips the records that cannot be the cause, also among accounts, assets and collections. | `precheck_blames_the_faulty_record_among_several` |
 
 Crediting the prizes exactly would need a list of pending plays by recipient, which no node serves. The wait costs up to one round for such a refusal, on any chain with plays. Rust's `predict_failure` does not wait. The pending plays of fixed odds that a transaction does not name are still missed, which can cost a fee near a cap.
+
+**A bug of that fix.** A model testing the fixes sent 40 plays a second that lacked funds, and the client's valid calls queued without bound. Each TypeScript call waited for the block inside its precheck, and held two of 128 permits. It now signs, releases them, and then joins one shared wait. A transaction that the prize makes valid has one round less of its validity. The test is in `pending-prizes.test.ts`. Rust's wait holds no permit.

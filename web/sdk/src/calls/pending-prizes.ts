@@ -20,26 +20,31 @@ const SHORTAGE_CODES = [
 const BLOCK_DELAY_COUNT = 4;
 const POLL_INTERVAL_MS = 100;
 
-/**
- * Waits for the next block if that settles plays, whose prizes could remove `failure`. No read lists
- * plays by recipient. Returns whether the prediction must be repeated.
- */
-export async function waitForPendingPrizes(
+/** Returns whether the prizes of a block after `failure.height` could remove `failure`. No read lists plays by recipient. */
+export async function canPrizeRemoveFailure(
   reader: Reader,
   failure: { code: string; height: number },
   options: CallOptions,
 ): Promise<boolean> {
   if (!SHORTAGE_CODES.includes(failure.code)) return false;
   const context = await reader.getRecentContext(options);
-  if (context.height > failure.height) return true;
-  if (!findRoot(context, PENDING_PLAY_TREE)?.leafCount) return false;
+  return (
+    context.height > failure.height || Boolean(findRoot(context, PENDING_PLAY_TREE)?.leafCount)
+  );
+}
+
+/** Waits until the client has verified a block after `height`, or until that block is late. */
+export async function waitForNextBlock(
+  reader: Reader,
+  height: number,
+  options: CallOptions,
+): Promise<void> {
   const { roundIntervalMs, networkDelayMs } = reader.view.keys.genesis.parameters;
   const deadlineMs = performance.now() + roundIntervalMs + BLOCK_DELAY_COUNT * networkDelayMs;
-  while (reader.view.highestHeight <= failure.height && performance.now() < deadlineMs) {
+  while (reader.view.highestHeight <= height && performance.now() < deadlineMs) {
     await waitUntil(performance.now() + Math.max(networkDelayMs, POLL_INTERVAL_MS), options.signal);
     await reader.getRecentContext(options, 0);
   }
-  return true;
 }
 
 /** Adds the prizes of the pending plays of fixed odds to their sources in `records`, if a cap is near. */

@@ -6,6 +6,7 @@ import { Semaphore } from '../semaphore.js';
 import { Pacing } from '../send/pacing.js';
 import { SendQueue } from '../send/queue.js';
 import { type SendOptions, type SendResult, sendTransactions } from '../send/send.js';
+import { SharedReads } from '../shared-reads.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import { type BodyOptions, createBody, OFFLINE_CONTEXT } from '../transaction/body.js';
 import { computeTransactionId } from '../transaction/encoding.js';
@@ -36,7 +37,7 @@ import {
   readOwnedItems,
   selectVersions,
 } from './item-versions.js';
-import { waitForPendingPrizes } from './pending-prizes.js';
+import { canPrizeRemoveFailure, waitForNextBlock } from './pending-prizes.js';
 import {
   fetchPurchasedDraws,
   needsSimulation,
@@ -91,6 +92,9 @@ export class Sender {
   readonly #submissionPermits = new Semaphore(MAX_CONCURRENT_SUBMISSION_COUNT);
   readonly #overduePermits = new Semaphore(MAX_OVERDUE_CALL_COUNT);
   readonly #sendQueue = new SendQueue();
+  readonly #blockWaits = new SharedReads((height: number, signal) =>
+    waitForNextBlock(this.reader, height, { signal }),
+  );
   readonly #pacing: Pacing;
   /** The senders of which a transaction has expired after a refusal, and none has passed a check since. */
   readonly #refusedSenders = new Set<number>();
@@ -138,17 +142,16 @@ export class Sender {
     );
   }
 
-  predictFailure(
+  async predictFailure(
     transaction: Transaction,
     options: CallOptions,
   ): Promise<PredictedFailure | undefined> {
     const checkKey: KeyCheck = (signerIndex, publicKey) =>
       !hasInvalidSignature(this.reader.view.keys.chainId, transaction, signerIndex, publicKey);
     const scope = { checkKey, isSimulated: true };
-    return this.#retryAfterPrizes(
-      () => this.#runPrecheck(transaction.body, scope, options),
-      options,
-    );
+    const findFailure = () => this.#runPrecheck(transaction.body, scope, options);
+    const failure = await findFailure();
+    return (await this.#waitForPrizes(failure, options)) ? findFailure() : failure;
   }
 
   async sendTransactions(
@@ -185,6 +188,10 @@ export class Sender {
     options = copyOptions(options, EXECUTE_OPTION_KEYS);
     let error = undefined as PredictedFailure | undefined;
     let releaseSubmission = undefined as (() => void) | undefined;
+    const waitForTurn = async () => {
+      releaseSubmission ??= await this.#submissionPermits.acquirePermit(options.signal);
+      (await this.#overduePermits.acquirePermit(options.signal))();
+    };
     try {
       const transaction = await this.#createTransaction(
         steps,
@@ -192,11 +199,20 @@ export class Sender {
         async (body, parties) => {
           error = await this.findPersistentFailure(body, parties, options);
         },
-        async () => {
-          releaseSubmission ??= await this.#submissionPermits.acquirePermit(options.signal);
-          (await this.#overduePermits.acquirePermit(options.signal))();
-        },
+        waitForTurn,
       );
+      if (error) {
+        // The wait can take a round, so it holds no permit.
+        releaseSubmission?.();
+        releaseSubmission = undefined;
+        error = await this.recheckAfterPrizes(
+          error,
+          transaction.body,
+          listParties(steps, options),
+          options,
+        );
+        if (!error) await waitForTurn();
+      }
       const signedChainId = this.reader.view.keys.chainId;
       if (!error) {
         return await this.#countIfOverdue(
@@ -299,6 +315,37 @@ export class Sender {
     isSimulated = options.precheck,
   ) {
     if (options.precheck === false || options.salt !== undefined) return undefined;
+    const findFailure = await this.#createCheck(body, parties, options, isSimulated);
+    if (!(await findFailure())) return undefined;
+    // Until then, a node may lack a block that the caller knows of through another client.
+    await waitUntil(performance.now() + this.#pacing.spreadDelayMs, options.signal);
+    return findFailure();
+  }
+
+  /** Returns `failure` of `body`, or a new prediction if the prizes of pending plays can remove it. */
+  async recheckAfterPrizes(
+    failure: PredictedFailure | undefined,
+    body: TransactionBody,
+    parties: readonly Party[],
+    options: ExecuteOptions,
+  ) {
+    if (!(await this.#waitForPrizes(failure, options))) return failure;
+    return (await this.#createCheck(body, parties, options, options.precheck))();
+  }
+
+  /** Returns whether it has waited for a block whose prizes can remove `failure`. */
+  async #waitForPrizes(failure: PredictedFailure | undefined, options: CallOptions) {
+    if (!failure || !(await canPrizeRemoveFailure(this.reader, failure, options))) return false;
+    await this.#blockWaits.joinRead(failure.height, options.signal);
+    return true;
+  }
+
+  async #createCheck(
+    body: TransactionBody,
+    parties: readonly Party[],
+    options: ExecuteOptions,
+    isSimulated: boolean | undefined,
+  ) {
     const signers = listSigners(body);
     const checkKey: KeyCheck = (signerIndex, publicKey) => {
       const signer = signers[signerIndex];
@@ -316,26 +363,12 @@ export class Sender {
       checkKey,
       isSimulated: isSimulated ?? (mayExceedMaxFee || needsSimulation(body, state)),
     };
-    const findFailure = () =>
+    return () =>
       this.#runPrecheck(body, scope, options).catch((error: unknown) => {
         // Nodes that serve no read at the moment may still admit a plain operation.
         if (scope.isSimulated || !(error instanceof ClientError)) throw error;
         return undefined;
       });
-    if (!(await findFailure())) return undefined;
-    // Until then, a node may lack a block that the caller knows of through another client.
-    await waitUntil(performance.now() + this.#pacing.spreadDelayMs, options.signal);
-    return this.#retryAfterPrizes(findFailure, options);
-  }
-
-  async #retryAfterPrizes(
-    findFailure: () => Promise<PredictedFailure | undefined>,
-    options: CallOptions,
-  ) {
-    const failure = await findFailure();
-    return failure && (await waitForPendingPrizes(this.reader, failure, options))
-      ? findFailure()
-      : failure;
   }
 
   async #runPrecheck(body: TransactionBody, scope: PrecheckScope, options: CallOptions) {
