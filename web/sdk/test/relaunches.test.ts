@@ -43,6 +43,10 @@ async function replaceChain(chainId: string) {
   return { chainId, payment, archiveUrl, successorId };
 }
 
+const LIST_OPTIONS = { channel: 1, firstNumber: 0 };
+const createPayouts = (...amounts: bigint[]) =>
+  amounts.map((amount) => ({ operation: { type: 'transfer', recipient: 2, amount } as const }));
+
 type ReplacedChain = Awaited<ReturnType<typeof replaceChain>>;
 let purchase: Awaited<ReturnType<typeof applyOperation>>;
 let drawId: number, first: ReplacedChain, second: ReplacedChain, current: Client;
@@ -63,6 +67,9 @@ beforeAll(async () => {
     buildPlay(table, (await client.getPlayableTable(table)).value, 2),
   );
   await client.waitForPlay(purchase, { settled: true });
+  expect((await client.sendInOrder(seller, createPayouts(100n, 200n), LIST_OPTIONS)).status).toBe(
+    'applied',
+  );
   first = await replaceChain(devnet.chainId);
   second = await replaceChain(first.successorId);
   current = await connectClient({ chainId: second.successorId });
@@ -159,6 +166,23 @@ test('a payment expires if no replaced chain had its sender', async () => {
   const unsent = await current.signOperation(seller, TRANSFER, { expiry: 1 });
   const body = { ...unsent.body, sender: current.genesis.state.ledger.accountCount };
   expect((await current.sendTransaction({ ...unsent, body })).status).toBe('expired');
+});
+
+test('a list is compared with the numbers that a replaced chain has applied', async () => {
+  await expect(
+    current.sendInOrder(seller, createPayouts(300n, 100n, 200n), LIST_OPTIONS),
+  ).rejects.toMatchObject({ code: 'channel_conflict' });
+  const { status, results } = await current.sendInOrder(
+    seller,
+    createPayouts(100n, 200n, 300n),
+    LIST_OPTIONS,
+  );
+  expect([status, ...results.map((result) => result?.status)]).toEqual([
+    'applied',
+    undefined,
+    undefined,
+    'applied',
+  ]);
 });
 
 // It is last, because it replaces the key of `seller`.

@@ -200,16 +200,21 @@ impl OrderedSender<'_> {
         let channel = self.position.channel;
         while self.start_index < end_index {
             let indices = self.start_index..end_index.min(self.start_index + MAX_LOADED_COUNT);
-            let records = self.signer.log.load_numbers(
-                &self.client.config.chain_id,
-                (self.signer.get_account(), channel),
-                self.get_number(indices.start)..self.get_number(indices.end),
-            );
+            let numbers = self.get_number(indices.start)..self.get_number(indices.end);
+            let (log, key) = (&self.signer.log, (self.signer.get_account(), channel));
+            let mut records = log.load_numbers(&self.client.config.chain_id, key, numbers.clone());
+            // A relaunch keeps the channels, so a replaced chain may have applied a number.
+            let mut previous_records = BTreeMap::<_, Vec<_>>::new();
+            for chain in &self.client.get_genesis().previous_chains {
+                for (number, records) in log.load_numbers(&chain.chain_id, key, numbers.clone()) {
+                    previous_records.entry(number).or_default().extend(records);
+                }
+            }
             for index in indices {
                 let number = self.get_number(index);
-                if let Some(records) = records.get(&number)
-                    && !self.is_applied_entry(index, records).await?
-                {
+                let [previous_records, records] = [&mut previous_records, &mut records]
+                    .map(|records| records.remove(&number).unwrap_or_default());
+                if !self.is_applied_entry(index, &previous_records, &records).await? {
                     return Err(ClientError::ListMismatch { index, channel, number });
                 }
                 self.report_next_index(on_applied);
@@ -253,24 +258,35 @@ impl OrderedSender<'_> {
         Ok(())
     }
 
-    /// Returns whether the entry at `index` is what has applied among the `records` of its number.
+    /// Returns whether the entry at `index` is what has applied among the records of its number.
+    /// `previous_records` are those of the replaced chains, whose receipts this client cannot read.
     async fn is_applied_entry(
         &self,
         index: usize,
+        previous_records: &[NumberRecord],
         records: &[NumberRecord],
     ) -> Result<bool, ClientError> {
+        let mut all_records = previous_records.iter().chain(records);
+        if all_records.clone().next().is_none() {
+            return Ok(true);
+        }
         let request_hash = self.builders[index].compute_request_hash();
         // An earlier one is of a test chain that has since started anew with the same ID.
-        if let Some(record) = records.iter().rfind(|record| record.status == NumberStatus::Applied)
+        if let Some(record) =
+            all_records.clone().rfind(|record| record.status == NumberStatus::Applied)
         {
             return Ok(record.request_hash == request_hash);
         }
-        let (equal_records, other_records): (Vec<NumberRecord>, Vec<_>) = (records.iter())
-            .filter(|record| record.status == NumberStatus::Signed)
-            .partition(|record| record.request_hash == request_hash);
-        if other_records.is_empty() {
+        let is_open = |record: &NumberRecord| record.status == NumberStatus::Signed;
+        if !all_records.any(|record| is_open(record) && record.request_hash != request_hash) {
             return Ok(true);
         }
+        let equal_records = Vec::from_iter(
+            records
+                .iter()
+                .filter(|record| is_open(record) && record.request_hash == request_hash)
+                .copied(),
+        );
         for record in equal_records.into_iter().rev() {
             match self.client.get_receipt(record.id, Some(record.expiry)).await {
                 Ok(receipt) if matches!(receipt.value, Outcome::Applied(_)) => return Ok(true),

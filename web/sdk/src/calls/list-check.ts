@@ -6,10 +6,14 @@ import type { ChannelLog, NumberRecord, OpenSignature } from '../transaction/cha
 import type { Reader } from './reader.js';
 
 export class ListCheck {
-  /** `digests` are those of the list's entries, whose numbers start at `firstNumber`. */
+  /**
+   * `digests` are those of the list's entries, whose numbers start at `firstNumber`. `previousLogs` are
+   * those of the replaced chains: a relaunch keeps the channels, so one of them may have applied a number.
+   */
   constructor(
     private readonly reader: Reader,
     private readonly log: ChannelLog,
+    private readonly previousLogs: readonly ChannelLog[],
     private readonly firstNumber: number,
     private readonly digests: readonly string[],
   ) {}
@@ -26,6 +30,30 @@ export class ListCheck {
       if (!isEqual)
         throw this.#createError(number, 'has applied another operation or memo, or may have');
     }
+    for (const log of this.previousLogs) {
+      for (const [number, record] of this.#iterateConflicts(startIndex, endIndex, log)) {
+        if (record.appliedDigest === undefined && (await this.#hasEntryApplied(number, signal)))
+          continue;
+        throw this.#createError(
+          number,
+          'has applied another operation or memo before a relaunch, or may have',
+        );
+      }
+    }
+  }
+
+  /** Returns whether a log or a receipt of this chain proves that the entry of `number` has applied. */
+  async #hasEntryApplied(number: number, signal: AbortSignal): Promise<boolean> {
+    const digest = this.#getDigest(number);
+    const [record, ...previousRecords] = [this.log, ...this.previousLogs].map(
+      (log) => [...log.iterateRecords(number, number + 1)][0]?.[1],
+    );
+    if ([record, ...previousRecords].some((other) => other?.appliedDigest === digest)) return true;
+    for (const signature of record?.openSignatures ?? []) {
+      if (signature.digest === digest && (await this.#resolveSignature(number, signature, signal)))
+        return true;
+    }
+    return false;
   }
 
   /** Fails if another request can still apply the number of such an entry, which is unused at `height`. */
@@ -47,8 +75,12 @@ export class ListCheck {
     }
   }
 
-  *#iterateConflicts(startIndex: number, endIndex: number): Generator<[number, NumberRecord]> {
-    for (const [number, record] of this.log.iterateRecords(
+  *#iterateConflicts(
+    startIndex: number,
+    endIndex: number,
+    log = this.log,
+  ): Generator<[number, NumberRecord]> {
+    for (const [number, record] of log.iterateRecords(
       this.firstNumber + startIndex,
       this.firstNumber + endIndex,
     )) {

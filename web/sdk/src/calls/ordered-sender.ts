@@ -139,6 +139,9 @@ export class OrderedSend {
     this.#listCheck = new ListCheck(
       reader,
       this.#log,
+      (reader.view.keys.genesis.previousChains ?? []).map(
+        ({ chainId }) => new ChannelLog(chainId, signer.account, options.channel),
+      ),
       options.firstNumber,
       copies.map(({ digest }) => digest),
     );
@@ -359,11 +362,11 @@ export class OrderedSend {
   ): Promise<SendResult[] | undefined> {
     const { reader, sender } = this;
     const transaction = transactions[0] as Transaction;
-    const error = await this.#retryRead(
-      () =>
-        sender.findPersistentFailure(transaction.body, [this.signer], { precheck: true, signal }),
-      signal,
-    );
+    const findFailure = async () => {
+      const check = [transaction.body, [this.signer], { precheck: true, signal }] as const;
+      return sender.recheckAfterPrizes(await sender.findPersistentFailure(...check), ...check);
+    };
+    const error = await this.#retryRead(findFailure, signal);
     // Another call has advanced the channel, which the next read shows.
     if (error?.code === 'channel_number_used') return [];
     if (!error || this.#isTransient(error.code)) return undefined;

@@ -1,8 +1,10 @@
 //! Lookups and repetitions of a transaction after relaunches.
 
+use dervanta_crypto::ed25519::SigningKey;
 use dervanta_mock_node::{self as mock, Fault, MockChain, SharedChain};
 use dervanta_types::clock::get_unix_time_ms;
 use dervanta_types::*;
+use serde_json::{Value, json};
 
 use crate::Fixture;
 
@@ -90,4 +92,38 @@ fn repeated_payment_waits_for_its_outcome_on_the_replaced_chain() {
         fixture.run_command(&format!("{lookup} --previous-endpoint {archive_url}"), exit_code);
         assert_ne!(fixture.run_json(PAYMENT, 4)["id"], result["id"]);
     }
+}
+
+#[test]
+fn changed_list_is_compared_with_the_numbers_of_the_replaced_chain() {
+    let write_list = |fixture: &Fixture, amounts: &[u64]| {
+        let entries = amounts.iter().map(|amount| {
+            json!({ "operation": { "transfer": { "recipient": 2, "amount": amount.to_string() } } })
+        });
+        fixture.write_file("list.json", &Value::from_iter(entries).to_string());
+    };
+    let command = "transaction send-in-order list.json --channel 1 --first-number 0";
+    let mut fixture = Fixture::new();
+    write_list(&fixture, &[100, 200]);
+    fixture.run_command(command, 0);
+
+    // The mock starts from an empty state, so the numbers are taken again without the wallet's log.
+    let end = describe_end(&fixture.chain.lock());
+    fixture.chain = create_chain(&[end]).0;
+    fixture.endpoint = fixture.start_node(Fault::Honest);
+    for number in 0..2 {
+        let mut chain = fixture.chain.lock();
+        let operation = Operation::Transfer { recipient: AccountId(2), amount: Amount(1) };
+        let mut body =
+            TransactionBody::new(AccountId(1), Height(9), number, Amount(1000), operation);
+        let precondition =
+            Precondition::Channel { account: AccountId(1), channel: ChannelId(1), number };
+        body.extensions = vec![TransactionExtension::Preconditions(vec![precondition])];
+        let transaction = body.sign(&chain.chain_id, &SigningKey::from_seed(&[1; 32]));
+        chain.produce_block(&[transaction]);
+    }
+    assert_eq!(fixture.run_json(command, 0)["previously_applied_count"], 2);
+    write_list(&fixture, &[300, 100, 200]);
+    fixture.assert_error(command, 1, "transaction 0 of the list is not the one");
+    assert!(fixture.chain.lock().pending.is_empty());
 }
