@@ -62,3 +62,18 @@ each response, and the load generator's sends must stay independent.
 starts at a random node, and neither HTTP library bounds its idle connections over all hosts.
 `known_issue_client_keeps_an_idle_connection_to_each_endpoint` shows that. A fix would keep reads within a few nodes, which gives a
 lagging one more weight. It was not tried.
+
+## Two regressions of the shared requests in Rust
+
+A model testing that change found both on real nodes, without any fault.
+
+- **A read inside a loop over 200 buffered reads waited for its whole timeout.** The permits belonged to the callers' futures, and the
+  stream does not poll those while the loop's body runs. A read of a record now has its own task. The three locks by which calls share
+  a quote, a key path and a cross-check had the same flaw, so a call now waits at most 3 s for one, and only if it needs that value.
+  A lease for each permit was rejected, since every iteration of such a loop would wait for it.
+- **A send panicked, or outlasted its timeout, if the runtime of another caller ended.** That caller had spawned the shared chunk.
+  Polling the chunk from each caller would not help, because its timers belong to one runtime. Only calls in the same runtime now share
+  a chunk or a read.
+
+The tests are `reads_of_a_suspended_stream_block_no_other_read`, `suspended_holder_of_a_lock_only_delays_another_call` and
+`only_a_send_in_the_same_runtime_joins_a_chunk`. A program with one runtime for each thread again needs a connection for each send.

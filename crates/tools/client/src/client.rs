@@ -15,6 +15,7 @@ use crate::height_store::{HeightStore, StoredHeight};
 use crate::own_listings::OwnListings;
 use crate::pacing::Pacing;
 use crate::send_queue::SendQueue;
+use crate::shared_reads::ReadLock;
 use crate::{
     CheckpointStore, ClientConfig, ClientError, KnownTables, NodeClient, NodeError, Quote,
     VerificationError, VerifiedBeacon, VerifiedState, Verifier,
@@ -54,8 +55,8 @@ pub struct Client {
     /// Belongs to `endpoints`, to which its chunks go.
     pub(crate) send_queue: Arc<SendQueue>,
     pub(crate) highest_state: Arc<Mutex<Option<VerifiedState>>>,
-    /// One call locks it for writing while it reads the state for a quote, and concurrent ones wait.
-    quote_read_lock: Arc<tokio::sync::RwLock<()>>,
+    /// Held during the read of the state for a quote.
+    quote_read_lock: Arc<ReadLock>,
     /// Makes the calls that sign for items finish in the order in which they start.
     pub(crate) signing_mutex: Arc<tokio::sync::Mutex<()>>,
     pub(crate) own_listings: Arc<Mutex<OwnListings>>,
@@ -185,10 +186,7 @@ impl Client {
         if let Some(state) = find_recent_state() {
             return Ok(self.create_quote(&state));
         }
-        let read_guard = self.quote_read_lock.try_write();
-        if read_guard.is_err() {
-            drop(self.quote_read_lock.read().await);
-        }
+        let _guard = self.quote_read_lock.take_or_wait().await;
         let state = match find_recent_state() {
             Some(state) => state,
             None => self.get_state().await?.value,

@@ -27,10 +27,14 @@ impl Client {
         if get_unix_time_ms().saturating_sub(state.get_confirmed_time_ms()) <= max_age_ms {
             return Ok(());
         }
-        let mut check_time_ms = self.endpoints.cross_check_time_ms.lock().await;
-        if get_unix_time_ms().abs_diff(*check_time_ms) > max_age_ms {
-            self.fetch_other_states(node).await;
-            *check_time_ms = get_unix_time_ms();
+        let check_time_ms = &self.endpoints.cross_check_time_ms;
+        let is_due = || get_unix_time_ms().abs_diff(*check_time_ms.lock()) > max_age_ms;
+        if is_due() {
+            let _guard = self.endpoints.cross_check_lock.take_or_wait().await;
+            if is_due() {
+                self.fetch_other_states(node).await;
+                *check_time_ms.lock() = get_unix_time_ms();
+            }
         }
         let (height, min_height) = (state.get_height(), self.get_highest_height());
         if min_height.0 - height.0 > max_age_ms / self.get_genesis().parameters.round_interval_ms {

@@ -12,12 +12,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::pacing::{FULL_WIDTH, wait_until};
 use crate::read_permits::ReadPermits;
 use crate::region_probe::{Probe, RegionIndices, group_by_region, probe_regions};
-use crate::shared_reads::SharedReads;
+use crate::shared_reads::{ReadLock, SharedReads};
 use crate::{ClientConfig, ClientError, NodeClient, NodeError};
 
 /// Time for which an endpoint is avoided after a failure. It doubles with each further one.
@@ -85,7 +86,9 @@ pub(crate) struct Endpoints {
     /// The node that answered the last read, to which a connection is probably open.
     connected_index: Mutex<Option<usize>>,
     /// Unix time at which several nodes were last asked for their states. Concurrent calls share that.
-    pub cross_check_time_ms: tokio::sync::Mutex<u64>,
+    pub cross_check_time_ms: Mutex<u64>,
+    /// Held during that check.
+    pub cross_check_lock: ReadLock,
     regions: Arc<[RegionIndices]>,
     /// Concurrent calls share one probe.
     probe: tokio::sync::Mutex<Option<Probe>>,
@@ -135,7 +138,8 @@ impl Endpoints {
             health: Mutex::new(vec![health; templates.len()]),
             nodes: vec![OnceLock::new(); templates.len()],
             connected_index: Mutex::default(),
-            cross_check_time_ms: tokio::sync::Mutex::default(),
+            cross_check_time_ms: Mutex::default(),
+            cross_check_lock: ReadLock::default(),
             probe: tokio::sync::Mutex::default(),
             regions,
             templates,
@@ -275,12 +279,19 @@ impl Endpoints {
         self.read_in_rotation(self.start_read_rotation().await, self.read_timeout, read).await
     }
 
-    /// Performs [`Self::read_with_failover`] once few such reads run. `read` must not call it again.
-    pub async fn read_in_turn<'a, T, F: Future<Output = Result<T, NodeError>>>(
-        &'a self,
-        read: impl Fn(&'a NodeClient) -> F,
+    /// Runs `read` once few such reads run. `read` must not call it again.
+    ///
+    /// The read has a task of its own, which is cancelled with the call. A caller that stops polling,
+    /// such as a buffered stream, would otherwise keep the permit from all others.
+    pub async fn read_in_turn<T: Send + 'static>(
+        self: &Arc<Self>,
+        read: impl Future<Output = Result<T, ClientError>> + Send + 'static,
     ) -> Result<T, ClientError> {
-        self.read_permits.run_read(self.read_timeout, self.read_with_failover(read)).await
+        let (endpoints, mut task) = (self.clone(), JoinSet::new());
+        task.spawn(
+            async move { endpoints.read_permits.run_read(endpoints.read_timeout, read).await },
+        );
+        task.join_all().await.pop().expect("the set has one task")
     }
 
     /// Performs [`Self::read_with_failover`] with `read_timeout` instead of the configured one.

@@ -76,11 +76,12 @@ impl Client {
         {
             tracing::debug!(?error, "cannot replace the expired checkpoint");
         }
-        // Each node has its own lock, so that a faulty one delays no read at another.
-        let path_guard = node.key_path_lock.try_write();
-        if path_guard.is_err() {
-            drop(node.key_path_lock.read().await);
+        match self.verifier.verify_state(state) {
+            Err(VerificationError::Trust(TrustError::UntrustedGroup { .. })) => {}
+            result => return Ok(result?),
         }
+        // Each node has its own lock, so that a faulty one delays no read at another.
+        let _guard = node.key_path_lock.take_or_wait().await;
         let mut can_continue = true;
         loop {
             match self.verifier.verify_state(state) {

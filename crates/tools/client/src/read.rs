@@ -61,7 +61,12 @@ impl Client {
 
     /// Returns the current value of `draw`.
     pub async fn get_draw(&self, draw: DrawId) -> Result<Verified<Draw>, ClientError> {
-        self.look_up_record::<Draw, _, _>(draw.0, |node| self.fetch_draw_record(node, draw)).await
+        let client = self.clone();
+        let read = async move {
+            let fetch_record = |node| client.fetch_draw_record(node, draw);
+            client.look_up_record::<Draw, _, _>(draw.0, fetch_record).await
+        };
+        self.endpoints.read_in_turn(read).await
     }
 
     /// Repeats `read` while it reports an absent or unfinished draw from a state that may lack a block
@@ -233,10 +238,15 @@ impl Client {
         &self,
         index: u64,
     ) -> Result<ProvenRecord<R>, ClientError> {
-        self.look_up_record::<R, _, _>(index, |node| async move {
-            Ok(self.fetch_leaf(node, index).await?.ok_or(MissingField("proof"))?)
-        })
-        .await
+        let client = self.clone();
+        let read = async move {
+            let client = &client;
+            let fetch_leaf = |node| async move {
+                Ok(client.fetch_leaf(node, index).await?.ok_or(MissingField("proof"))?)
+            };
+            client.look_up_record::<R, _, _>(index, fetch_leaf).await
+        };
+        self.endpoints.read_in_turn(read).await
     }
 
     /// Returns the result of `fetch`, unless a certified count excludes the record `R` at `index`.
@@ -263,7 +273,7 @@ impl Client {
                 _ => error,
             })
         };
-        self.endpoints.read_in_turn(look_up).await?
+        self.endpoints.read_with_failover(look_up).await?
     }
 
     /// Returns the verified leaf that holds `index`, or `None` if the response has no proof.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use dervanta_types::Transaction;
 use parking_lot::Mutex;
+use tokio::runtime::{self, Handle};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, timeout_at};
 
@@ -30,8 +31,15 @@ pub(crate) struct QueuedSend {
 pub(crate) struct SendQueue {
     /// Each running chunk of small sends holds a clone.
     chunk_token: Arc<()>,
-    /// The chunk that sends can join, and its number of transactions.
-    open_chunk: Mutex<Option<(UnboundedSender<QueuedSend>, usize)>>,
+    open_chunk: Mutex<Option<OpenChunk>>,
+}
+
+/// The chunk that sends can join.
+struct OpenChunk {
+    sender: UnboundedSender<QueuedSend>,
+    transaction_count: usize,
+    /// Only the sends in this runtime join, because the chunk stops with it.
+    runtime_id: runtime::Id,
 }
 
 /// Receives the sends of a new shared chunk.
@@ -55,16 +63,18 @@ impl SendQueue {
     /// Adds `send` to the open chunk, or else returns a new chunk with it, which the caller must run.
     pub fn add_send(&self, mut send: QueuedSend, delay: Duration) -> Option<ChunkInbox> {
         let (mut open_chunk, send_length) = (self.open_chunk.lock(), send.transactions.len());
-        if let Some((sender, length)) = &mut *open_chunk
-            && *length + send_length <= MAX_CHUNK_LENGTH
+        let runtime_id = Handle::current().id();
+        if let Some(chunk) = &mut *open_chunk
+            && chunk.runtime_id == runtime_id
+            && chunk.transaction_count + send_length <= MAX_CHUNK_LENGTH
         {
-            *length += send_length;
-            send = sender.send(send).err()?.0;
+            chunk.transaction_count += send_length;
+            send = chunk.sender.send(send).err()?.0;
         }
         // Dropping the sender of a full chunk starts it.
         let (sender, receiver) = unbounded_channel();
         _ = sender.send(send);
-        *open_chunk = Some((sender, send_length));
+        *open_chunk = Some(OpenChunk { sender, transaction_count: send_length, runtime_id });
         Some(ChunkInbox { receiver, close_time: Instant::now() + delay })
     }
 }
@@ -82,5 +92,23 @@ impl ChunkInbox {
         }
         sends.retain(|send| !send.event_sender.is_closed());
         sends
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_send_in_the_same_runtime_joins_a_chunk() {
+        let runtimes = [(); 2].map(|()| runtime::Builder::new_current_thread().build().unwrap());
+        let queue = SendQueue::default();
+        let inboxes = [0, 0, 1].map(|index| {
+            let _guard = runtimes[index].enter();
+            let (deadline, event_sender) = (Instant::now(), unbounded_channel().0);
+            let send = QueuedSend { transactions: Vec::new(), deadline, event_sender };
+            queue.add_send(send, Duration::from_secs(1))
+        });
+        assert_eq!(inboxes.map(|inbox| inbox.is_some()), [true, false, true]);
     }
 }

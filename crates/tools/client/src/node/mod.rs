@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 pub(crate) use self::routes::{RemoteRecord, format_filter, format_query};
+use crate::shared_reads::ReadLock;
 use crate::{EndpointError, EndpointUrl, NodeError, create_http_client_builder};
 
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -74,8 +75,8 @@ pub struct NodeClient {
     last_response_time: Arc<Mutex<Option<Instant>>>,
     /// The highest height that the endpoint has served.
     highest_height: Arc<AtomicU64>,
-    /// One call locks it for writing while it reads key paths from the node, and concurrent ones wait.
-    pub(crate) key_path_lock: Arc<tokio::sync::RwLock<()>>,
+    /// Held during the read of key paths from the node.
+    pub(crate) key_path_lock: Arc<ReadLock>,
 }
 
 struct Response {

@@ -283,7 +283,9 @@ impl NodeClient {
 }
 
 /// A record that the API serves at `/v1/{KIND}s/{index}{PATH_SUFFIX}`.
-pub(crate) trait RemoteRecord: Record + DeserializeOwned + Clone {
+pub(crate) trait RemoteRecord:
+    Record + DeserializeOwned + Clone + Send + Sync + 'static
+{
     const KIND: &'static str;
     const PATH_SUFFIX: &'static str = "";
     const MAX_RESPONSE_BYTES: usize = MAX_RECORD_BYTES;

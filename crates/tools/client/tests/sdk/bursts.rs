@@ -7,6 +7,7 @@ use std::time::Duration;
 use dervanta_client::SendOutcome;
 use dervanta_types::{AccountId, Height};
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
@@ -66,6 +67,15 @@ async fn concurrent_prechecks_share_the_reads_of_their_records() {
         assert!(failures.iter().all(|failure| matches!(failure, Ok(None))), "{failures:?}");
         assert_eq!(read_count.load(Ordering::Relaxed), expected_count);
     }
+}
+
+#[tokio::test]
+async fn reads_of_a_suspended_stream_block_no_other_read() {
+    let client = connect_client(&create_chain(5000), &[Fault::Honest]).await;
+    let reads = stream::iter(0..CALL_COUNT).map(|_| client.get_account(AccountId(1)));
+    let mut accounts = reads.buffered(CALL_COUNT);
+    accounts.next().await.unwrap().unwrap();
+    client.get_account(AccountId(2)).await.unwrap();
 }
 
 /// Sends of three kinds alternate: valid ones, expired ones, and those that no block includes before
