@@ -8,4 +8,6 @@ The test was wrong. Its testbed gave each transaction to one node. In a trace of
 
 ## Fix
 
-If a transaction's node is paused, and it has no receipt a second after its submission, the testbed submits it to one other node. Every other transaction still has one entry node, so the lanes' own retries must defeat the censors. The bounds and the seed are unchanged.
+If a transaction's node is paused within 1.2 s of the submission, and no final block holds it after a second, the testbed submits it to one other node. Every other transaction still has one entry node, so the lanes' own retries must defeat the censors. The bounds and the seed are unchanged.
+
+My first version resubmitted every transaction of a victim that had no receipt. A reviewer showed that it passed with a planted delay of 1 s before the first attempt. Another model found that it also resubmitted included no-ops, which inflated the blocks. With the limit of 1.2 s, that planted delay fails the test with a p99 of 12.4 s, against 11.0 s without it. The tests with paused producers now run two seeds.

@@ -12,7 +12,9 @@ mod shares;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use dervanta_types::{FinalBlock, Height, MAX_EXPIRY_DISTANCE, Transaction, TransactionId, View};
+use dervanta_types::{
+    Entry, FinalBlock, Height, MAX_EXPIRY_DISTANCE, Transaction, TransactionId, View,
+};
 use rand::seq::IndexedRandom;
 
 use self::attacker::Attacker;
@@ -37,6 +39,8 @@ const HEIGHT_TIMEOUT: Duration = Duration::from_secs(120);
 const TRANSACTION_BYTES: usize = 2000;
 /// One transaction in each interval gives blocks of about 1 MB.
 const SUBMISSION_INTERVAL: Duration = Duration::from_millis(10);
+/// A client replaces an entry node only if that is paused within this time of the submission.
+const MAX_STRANDED_AGE: Duration = Duration::from_millis(1200);
 
 /// Mean, 99th percentile and maximum of some durations.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -87,10 +91,11 @@ struct Testbed {
     block_megabytes: u8,
     submissions: BTreeMap<TransactionId, Submission>,
     attacker: Option<Attacker>,
-    /// For each node, the transactions that it has accepted under attack, with their times, ascending.
-    accepted_transactions: BTreeMap<NodeIndex, VecDeque<(Duration, Transaction)>>,
     /// The attempts that have met a paused node, with the times of their repetitions, ascending.
     hedged_attempts: VecDeque<(Duration, Attempt)>,
+    /// For each node, the transactions that it has accepted under attack, ascending, each with the
+    /// time and the final height of its submission.
+    accepted_transactions: BTreeMap<NodeIndex, VecDeque<(Duration, Height, Transaction)>>,
 }
 
 impl Testbed {
@@ -200,24 +205,33 @@ impl Testbed {
         })?;
         if self.attacker.is_some() {
             let transactions = self.accepted_transactions.entry(index).or_default();
-            transactions.push_back((self.simulation.get_time(), transaction?));
+            transactions.push_back((
+                self.simulation.get_time(),
+                self.simulation.get_final_height(),
+                transaction?,
+            ));
         }
         Some(id)
     }
 
-    /// Returns the transactions without a receipt whose only node is paused, once an SDK would have
-    /// submitted them to further nodes. No rule of the protocol can recover that copy.
+    /// Returns the transactions outside final blocks whose only node is paused, once an SDK would have
+    /// submitted them to further nodes. That applies only within [`MAX_STRANDED_AGE`] of their
+    /// submission, since the node should have delivered the older ones before its pause.
     fn take_stranded_transactions(&mut self) -> Vec<Transaction> {
-        let (now, chain_id) = (self.simulation.get_time(), self.simulation.get_state().chain_id);
+        let (simulation, now) = (&self.simulation, self.simulation.get_time());
         let mut stranded_transactions = Vec::new();
         for index in self.attacker.iter().flat_map(|attacker| &attacker.victims) {
             let transactions = self.accepted_transactions.entry(*index).or_default();
-            while let Some((_, transaction)) =
-                transactions.pop_front_if(|(time, _)| *time + WIDENING_DELAY <= now)
+            while let Some((time, height, transaction)) =
+                transactions.pop_front_if(|(time, ..)| *time + WIDENING_DELAY <= now)
             {
-                let id = transaction.body.compute_id(&chain_id);
-                if self.simulation.get_receipt_height(&id).is_none() {
-                    stranded_transactions.push(transaction);
+                let entry = Entry::Account(transaction);
+                let mut blocks =
+                    (height.0 + 1..).map_while(|height| simulation.get_final_block(Height(height)));
+                if now <= time + MAX_STRANDED_AGE
+                    && !blocks.any(|held| held.block.iter_entries().any(|other| other == entry))
+                {
+                    stranded_transactions.extend(entry.into_transaction());
                 }
             }
         }
