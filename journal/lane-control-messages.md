@@ -44,3 +44,15 @@ In a run of 960 validators with a limited packet rate, the first fix cut a node'
 ## Open
 
 In that run, 70% of the bytes were pulled under the attack, each node received 1.5 to 1.8 times the blocks' bytes, and blocks held 1.7 times the usual bytes for each receipt. A likely cause of the pulls is that a standby producer is not yet connected to the roots, so its batches enter the trees elsewhere. The lanes' test network dials at once, and does not show that.
+
+`known_issue_congested_links_multiply_the_entries_in_blocks` reproduces the duplicates: links stall for up to 1 s, and pushes are a further 500 ms late. I tried these rules for a node whose trees are congested, with one run each.
+
+| Rule | Copies; p99 to the seal | The same with paused producers |
+| --- | --- | --- |
+| None | 203%; 4.2 s | 254%; 5.2 s |
+| Ignore avoided, unstable and regional lanes | 194%; 4.5 s | 245%; 5.2 s |
+| Twice the silence timeout | 193%; 4.5 s | 246%; 5.0 s |
+| The first, with retries on one path after at least `6 D` | 148%; 4.8 s | 221%; 5.6 s |
+| All three | 152%; 4.5 s | 201%; 6.6 s |
+
+I kept none. The two that help turn off defences against censors in a state that faulty parents can cause, and slow the case with victims, where most duplicates remain. There, the entry nodes of one transaction probably choose different standby terms.

@@ -63,3 +63,22 @@ fn standby_terms_end_with_the_pause_of_the_producers_on_congested_links() {
         "later_count is {later_count}, expected at most 4"
     );
 }
+
+/// Every validator is correct, and no message is lost. Each entry has five entry nodes.
+#[test]
+#[should_panic(expected = "known issue: congestion multiplies the entries in blocks")]
+fn known_issue_congested_links_multiply_the_entries_in_blocks() {
+    let mut clients = Clients::start(104, SHORT_ROUND, 100);
+    clients.network.has_replay_check = true;
+    (clients.network.link_jitter, clients.network.push_delay) = (SECOND, SECOND / 2);
+    clients.network.run_for(3 * SECOND);
+    clients.offer_load(40, 16);
+    let network = &mut clients.network;
+    (network.link_jitter, network.push_delay) = (Duration::ZERO, Duration::ZERO);
+    network.run_for(10 * SECOND);
+    let copy_percent = 100 * network.final_entry_count / network.latencies.len();
+    assert!(
+        copy_percent <= 110,
+        "known issue: congestion multiplies the entries in blocks: copy_percent is {copy_percent}"
+    );
+}
