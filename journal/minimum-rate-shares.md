@@ -17,4 +17,10 @@ transactions. `flood_limits_no_retries_of_others` and `retries_of_one_address_di
 On real nodes of a busy machine, a second address retried 100 transactions every 100 ms beside the flood. Of its 150 requests, 125 got
 429 before the change and 17 after it, in one run each.
 
+**That fix missed full batches,** as a model testing it found. One address held both admission threads, and a batch of 1,000 took
+over the 50 ms from which a wait for a thread counts. The first test had assumed that no such wait occurs. The pool now has a third
+thread, so a flood of several addresses can take half as much CPU time again, at the clients' low priority. One turn for each address
+would instead have halved the rate of a studio's backend. Two flooding addresses still hold every thread.
+`submissions_of_one_client_leave_a_thread_to_another` shows the fix.
+
 **Rejected, without a trial.** With a bucket for each address, the retries of many players would have no common bound.

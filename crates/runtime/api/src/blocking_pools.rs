@@ -14,12 +14,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinError;
 
 use crate::queue_delays::QueueDelays;
-use crate::quota::{Connection, Pool, THREAD_POOL_COUNT, acquire_permit};
+use crate::quota::{Connection, MAX_CLIENT_CALL_COUNT, Pool, THREAD_POOL_COUNT, acquire_permit};
 use crate::thread_activity::ThreadActivity;
 
 const MEMORY_READ_THREAD_COUNT: usize = 2;
 const DISK_READ_THREAD_COUNT: usize = 2;
-const ADMISSION_THREAD_COUNT: usize = 2;
+/// One client cannot hold all of them. A wait for one limits the retries of every client.
+const ADMISSION_THREAD_COUNT: usize = MAX_CLIENT_CALL_COUNT + 1;
 /// They load their ticket lists concurrently, and the backend builds one tree at a time.
 const TICKET_PROOF_THREAD_COUNT: usize = 4;
 const BALANCE_PROOF_THREAD_COUNT: usize = 1;
@@ -191,7 +192,34 @@ impl Drop for BlockingPools {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
+    use crate::quota::{Quotas, Resource};
+
+    #[tokio::test]
+    async fn submissions_of_one_client_leave_a_thread_to_another() {
+        let pools = BlockingPools::new(1).unwrap();
+        let quotas = Quotas::new([(Resource::Connections, 100)]);
+        let submit = |host: u8, receiver: std::sync::mpsc::Receiver<()>| {
+            let connection = quotas.admit_connection([192, 0, 2, host].into()).unwrap();
+            let call = pools.run_call(&[Pool::Admission], move || receiver.recv());
+            Box::pin(connection.run_until_evicted(call))
+        };
+        let mut blocked_calls = Vec::new();
+        for (sender, receiver) in (0..12).map(|_| std::sync::mpsc::channel()) {
+            let mut call = submit(1, receiver);
+            assert!((&mut call).now_or_never().is_none());
+            blocked_calls.push((sender, call));
+        }
+        let other_call = submit(2, std::sync::mpsc::channel().1);
+        tokio::time::timeout(Duration::from_secs(60), other_call)
+            .await
+            .unwrap()
+            .unwrap()
+            .unwrap()
+            .unwrap_err();
+    }
 
     #[tokio::test]
     async fn blocked_call_releases_its_pool_without_an_overflow_for_slow_calls() {

@@ -16,7 +16,7 @@ const RESOURCE_COUNT: usize = Resource::BlockBytes as usize + 1;
 const POOL_COUNT: usize = Pool::ShortRead as usize + 1;
 pub(crate) const THREAD_POOL_COUNT: usize = Pool::Replay as usize + 1;
 /// Calls of one client that run or wait in a pool. Its others wait behind them, so clients take turns.
-const MAX_CLIENT_CALL_COUNT: usize = 2;
+pub(crate) const MAX_CLIENT_CALL_COUNT: usize = 2;
 /// One subscriber controls a whole IPv6 prefix of this length.
 const IPV6_PREFIX_BITS: u32 = 56;
 
