@@ -39,3 +39,15 @@ A node now counts the distinct members of its row and of its column that have se
 **Cost.** In that model, up to 2% of the nodes refuse during a slow height, and up to 10% while the links to 30% of the validators are dead and still open. Congestion that delays most statuses by 8 s also causes refusals. The client then uses another node.
 
 **Limit.** One status a second cannot tell a quarter from a third quickly. `known_issue_some_nodes_of_an_isolated_quarter_accept_purchases` shows that.
+
+## Short lines are no samples
+
+A model testing the count of senders cut off 5 of 16 validators for a minute. Four of them accepted purchases until the close, which then failed for a fee. Their links had closed, so no wait would have helped.
+
+**Cause.** Each rule judges a row or a column. With 16 validators a column has two members, and any three of a row's eight pass as a third of the set. The simulator's tests have 7 validators in one row, where the rule is exact.
+
+**Fix.** Up to 100 validators, a node also counts its links to the whole set, and refuses while the others are a quorum. That is exact, and needs no message: at least 60% of such a set are primary aggregators, which keep a link to every possible collector. The test is `small_set_refuses_exactly_if_the_unlinked_validators_are_a_quorum`.
+
+**Cost.** In a pause with half of 100 validators down, some nodes that are no aggregators lack links, and refuse. I estimate 3% of all.
+
+**Open above 100 validators.** By the tester's computation for random groups with closed links, 5% of a fifth of 200 never refuse, and 35% of nearly a third of 1,000. `known_issue_minority_with_a_whole_row_and_column_accepts_purchases` shows an extreme case. Two fixes remain, neither tried. Asking the column for its rows' links is exact, but adds about 40 messages a second to a stall at 10,000. Requiring two fifths of each line would find nearly every such group there, but refuse purchases in a pause with 60% down.

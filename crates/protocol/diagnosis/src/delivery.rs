@@ -18,6 +18,8 @@ const MIN_DELAY: Duration = Duration::from_millis(500);
 /// The periods, in network delays, over which the senders of statuses are counted. A short one finds
 /// a small group early, and a long one tells a large group from a third of the validators.
 const PERIOD_DELAY_COUNTS: [u32; 4] = [16, 32, 64, 128];
+/// Up to this size, most validators are primary aggregators, which keep a link to every other.
+const MAX_LINKED_SET_COUNT: usize = 100;
 
 /// Why a node cannot get a transaction into the next blocks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -88,7 +90,12 @@ impl DeliveryCheck {
                 || line.iter().filter(|&&peer| neighbours.is_connected(peer)).count() <= max_count
                 || self.has_few_senders(now, line, max_count, neighbours)
         };
-        if lines.iter().any(lacks_quorum) {
+        // The lines of a small set are too short to be samples of it.
+        let is_unlinked =
+            |&&id: &&ValidatorId| id != progress.local_id && !neighbours.is_connected(id);
+        let lacks_links = validators.len() <= MAX_LINKED_SET_COUNT
+            && validators.iter().filter(is_unlinked).count() >= compute_quorum(validators.len());
+        if lacks_links || lines.iter().any(lacks_quorum) {
             return Some(DeliveryFault::Disconnected);
         }
         // Among many neighbours, the last status of most is old. Faulty ones can send most of the
@@ -216,6 +223,38 @@ mod tests {
         node.receive_statuses(0..20, NOW, HEIGHT);
         node.disconnect_peers(110..198);
         assert_eq!(node.find_fault(), Some(DeliveryFault::Disconnected));
+    }
+
+    #[test]
+    fn small_set_refuses_exactly_if_the_unlinked_validators_are_a_quorum() {
+        for validator_count in [32, 64, 100] {
+            let mut node = Node::new(validator_count);
+            node.receive_statuses(0..node.peers.len(), NOW, HEIGHT);
+            let required_count = node.validators.len() - compute_quorum(node.validators.len());
+            // Half of each line stays connected, which is no fault by the rules for lines.
+            let lost_peers = Vec::from_iter(node.peers.iter().copied().skip(1).step_by(2));
+            lost_peers.iter().for_each(|&peer| node.neighbours.handle_link_change(peer, false));
+            let others = node.validators[1..].iter().filter(|id| !node.peers.contains(id));
+            let missing_count = required_count - (node.peers.len() - lost_peers.len());
+            for peer in Vec::from_iter(others.copied().take(missing_count)) {
+                assert_eq!(node.find_fault(), Some(DeliveryFault::Disconnected));
+                node.neighbours.handle_link_change(peer, true);
+            }
+            assert_eq!(node.find_fault(), None, "validator_count={validator_count}");
+        }
+    }
+
+    /// Only the row and the column, 28 of 200 validators, are still connected.
+    #[test]
+    #[should_panic(expected = "known issue: a group with a node's row and column finds no fault")]
+    fn known_issue_minority_with_a_whole_row_and_column_accepts_purchases() {
+        let mut node = Node::new(200);
+        node.receive_statuses(0..node.peers.len(), NOW, HEIGHT);
+        let fault = node.find_fault();
+        assert!(
+            fault.is_some(),
+            "known issue: a group with a node's row and column finds no fault"
+        );
     }
 
     /// Admission accepts purchases while there is no fault.
