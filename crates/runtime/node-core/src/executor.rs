@@ -61,7 +61,7 @@ impl Executor {
     }
 
     /// Stores and executes the verified `block`, unless the chain has it. A block that awaits its
-    /// link to a pending checkpoint is kept for [`Self::retry_unlinked_block`].
+    /// link to a pending checkpoint is kept for `retry_unlinked_block`.
     pub fn execute_block(&mut self, block: &FinalBlock) -> Result<()> {
         // The replica hands over blocks until it learns of an installed snapshot.
         if block.get_height() <= self.chain.head.get_height() {
