@@ -334,6 +334,23 @@ test('the best offer is found behind empty pages', async () => {
     minHeight: client.highestHeight,
   });
   expect(await proxiedClient.findBestOffer(item, COIN)).toMatchObject({ operation: { offer } });
+
+  let pageCount = 0;
+  const endlessUrl = await startProxy(nodeUrl, /items\/\d+\/offers/, () =>
+    Promise.resolve(
+      Response.json({
+        height: client.highestHeight,
+        entries: [],
+        next_cursor: String(++pageCount),
+      }),
+    ),
+  );
+  const mixedClient = await connectClient({
+    endpoints: [endlessUrl, nodeUrl],
+    minHeight: client.highestHeight,
+  });
+  expect(await mixedClient.findBestOffer(item, COIN)).toMatchObject({ operation: { offer } });
+  expect(pageCount).toBeLessThanOrEqual(2 * 128);
 });
 
 test('with fixed odds, the unsold tickets return their prizes and win nothing', async () => {

@@ -1,6 +1,6 @@
 /** The calls on holdings, grants, plays and offers that combine several reads. */
 
-import { ClientError, FormatError, requireField } from '../errors.js';
+import { ClientError, FormatError, NodeError, requireField } from '../errors.js';
 import { definePage } from '../paged-list.js';
 import type { Attempt } from '../reads/attempt.js';
 import { fetchStatement, type Statement } from '../reads/statements.js';
@@ -33,6 +33,8 @@ import type { Reader } from './reader.js';
 
 /** Number of each index's best offers that are verified. Some may have been filled since. */
 const CANDIDATE_OFFER_COUNT = 4;
+/** A page has 10,000 candidates, and a faulty node can serve empty ones without end. */
+const MAX_OFFER_PAGE_COUNT = 128;
 const OFFER_ID_PAGE = definePage(defineRecord({ id: U53 }));
 const MAX_PLAY_WAIT_MS = 30_000;
 
@@ -222,8 +224,11 @@ export async function findBestOffer(
         );
       // A page ends after a number of candidates, even if none of them covers the item.
       let page = await fetchPage();
-      while (page.entries.length === 0 && page.nextCursor !== null)
+      for (let count = 1; page.entries.length === 0 && page.nextCursor !== null; count++) {
+        if (count === MAX_OFFER_PAGE_COUNT)
+          throw new NodeError('invalid_response', `${count} pages of offers in a row are empty`);
         page = await fetchPage(page.nextCursor);
+      }
       return page;
     },
     ({ length }) => length >= endpoints.confirmationCount,
