@@ -118,10 +118,12 @@ test('a client executes 1,000 single calls in a round', async () => {
 test('a new call waits while 512 sent ones have outlasted a round', async () => {
   vi.useFakeTimers();
   onTestFinished(() => void vi.useRealTimers());
-  const sender = new Sender(createReader().reader);
-  const endSends: (() => void)[] = [];
+  const { reader, state } = createReader();
+  const sender = new Sender(reader);
+  const [endSends, expiries]: [(() => void)[], number[]] = [[], []];
   vi.spyOn(sender, 'sendTransaction').mockImplementation((transaction, _, onAdmission) => {
     onAdmission?.();
+    expiries.push(transaction.body.expiry);
     return new Promise((resolve) => endSends.push(() => resolve({ transaction } as never)));
   });
   const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
@@ -135,8 +137,11 @@ test('a new call waits while 512 sent ones have outlasted a round', async () => 
   expect([await startCalls(511), await startCalls(1), await startCalls(1)]).toEqual([
     511, 512, 512,
   ]);
+  state.certificate.statement.height += 7;
   endSends[0]?.();
   expect(await startCalls(0)).toBe(513);
+  // The call fixes its expiry after the wait.
+  expect(Math.max(...expiries) - Math.min(...expiries)).toBe(7);
 });
 
 test('concurrent prechecks share the reads of a record until the height rises', async () => {
@@ -218,6 +223,37 @@ test('concurrent sends share their requests, and each ends at its own timeout or
   } finally {
     for (const controller of controllers) controller.abort();
     await Promise.all(sends).finally(() => fetchMock.mockRestore());
+  }
+});
+
+test('repeats a refused transaction while its chunk polls every node', async () => {
+  const { reader } = createReader();
+  const signer = Wallet.importSeed('01'.repeat(32), 1).createSigner();
+  const steps = [{ signer, operation: { type: 'transfer', recipient: 2, amount: 1n } as const }];
+  const transactions = await Promise.all([0, 1].map(() => new Sender(reader).signSteps(steps, {})));
+  const requests: string[][] = [];
+  const fetchMock = vi.spyOn(globalThis, 'fetch').mockImplementation(async (_, options) => {
+    const { transactions } = JSON.parse(options?.body as string) as { transactions?: string[] };
+    if (!transactions) await waitUntil(Infinity, options?.signal ?? undefined);
+    const error = { code: 'not_synced', message: '', height: 1_000_000 };
+    const results = transactions?.map((_, index) =>
+      index === 1 ? { status: 'refused', error } : { status: 'pending' },
+    );
+    requests.push(transactions ?? []);
+    return Response.json({ height: 1_000_000, results });
+  });
+  const endpoints = new Endpoints({ endpoints: ['http://node.invalid'] });
+  const controller = new AbortController();
+  const send = new Sender(new Reader(reader.view, endpoints)).sendTransactions(transactions, {
+    timeoutMs: Infinity,
+    signal: controller.signal,
+  });
+  try {
+    await vi.waitFor(() => expect(requests).toHaveLength(2), { timeout: 20_000 });
+    expect(requests[1]).toEqual(requests[0]?.slice(1));
+  } finally {
+    controller.abort();
+    await send.finally(() => fetchMock.mockRestore());
   }
 });
 

@@ -4,7 +4,7 @@
  * A node can accept a transaction and then drop it or withhold its receipt, and nothing reveals that
  * in time. So the number of attempts for each entry, its width, grows with time, and each answer
  * that reports an overload lowers it. Invariant: each unresolved entry has an attempt, unless it is
- * throttled, or every endpoint or attempt slot is in use.
+ * throttled, or every attempt slot is in use.
  */
 
 import { Rotation } from '../network/endpoints.js';
@@ -131,14 +131,18 @@ export class Chunk implements AttemptOwner {
   /** Submits the entries that are below their width to further nodes, within the budgets. */
   #startAttempts(ageMs: number): void {
     const { endpoints, pacing } = this.context;
-    while (this.#attempts.size < Math.min(MAX_ATTEMPT_COUNT, endpoints.nodes.length)) {
+    while (this.#attempts.size < MAX_ATTEMPT_COUNT) {
+      // A refused entry must not wait for the block that ends the polls of the others.
+      const hasIdleNode = this.#attempts.size < endpoints.nodes.length;
       const [attempts, attemptCounts] = [[...this.#attempts], new Map<Entry, number>()];
       if (attempts.some((attempt) => attempt.isQueued)) return;
       for (const entry of attempts.flatMap((attempt) => attempt.entries)) {
         attemptCounts.set(entry, (attemptCounts.get(entry) ?? 0) + 1);
       }
       const entries = this.entries.filter(
-        (entry) => (attemptCounts.get(entry) ?? 0) < this.#getWidth(entry, ageMs),
+        (entry) =>
+          (attemptCounts.get(entry) ?? 0) < this.#getWidth(entry, ageMs) &&
+          (hasIdleNode || !attemptCounts.has(entry)),
       );
       const isRedundant = entries.every((entry) => attemptCounts.has(entry));
       if (isRedundant) {
@@ -152,7 +156,7 @@ export class Chunk implements AttemptOwner {
       );
       const minTimeMs = isRefused ? performance.now() + pacing.getRefusalDelayMs(ageMs) : 0;
       const { node, startTimeMs } = this.#rotation.scheduleAttempt(
-        attempts.map(({ node }) => node),
+        hasIdleNode ? attempts.map(({ node }) => node) : [],
       );
       void this.#runAttempt(
         new Attempt(this, node, Math.max(startTimeMs, minTimeMs), entries, kind),

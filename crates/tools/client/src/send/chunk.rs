@@ -3,7 +3,7 @@
 //! A node can accept a transaction and then drop it or withhold its receipt, and nothing reveals
 //! that in time. So the number of attempts for each entry, its *width*, grows with time, and each
 //! answer that reports an overload lowers it. Invariant: each unresolved entry has an attempt, unless
-//! it is throttled, or every endpoint or attempt slot is in use.
+//! it is throttled, or every attempt slot is in use.
 
 use std::time::Duration;
 
@@ -132,9 +132,11 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
     /// no such entry or node, or if a budget is exhausted.
     fn start_attempt(&mut self) -> bool {
         let Client { endpoints, pacing, .. } = self.client;
-        if self.attempts.len() == MAX_ATTEMPT_COUNT.min(endpoints.count_nodes()) {
+        if self.attempts.len() == MAX_ATTEMPT_COUNT {
             return false;
         }
+        // A refused entry must not wait for the block that ends the polls of the others.
+        let has_idle_node = self.attempts.len() < endpoints.count_nodes();
         let mut attempt_counts = vec![0; self.entries.len()];
         for attempt in &self.attempts {
             attempt.entry_indices.iter().for_each(|&index| attempt_counts[index] += 1);
@@ -142,6 +144,7 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
         let age = self.start_time.elapsed();
         let entry_indices: Vec<_> = (0..self.entries.len())
             .filter(|&index| attempt_counts[index] < self.get_width(&self.entries[index], age))
+            .filter(|&index| has_idle_node || attempt_counts[index] == 0)
             .collect();
         let mut permit = None;
         if entry_indices.iter().all(|&index| attempt_counts[index] > 0) {
@@ -158,7 +161,12 @@ impl<'a, F: FnMut(SendEvent)> Chunk<'a, F> {
 
         let transactions =
             entry_indices.iter().map(|&index| self.entries[index].transaction.into()).collect();
-        let busy_indices: Vec<_> = self.attempts.iter().map(|value| value.endpoint_index).collect();
+        let busy_indices: Vec<_> = self
+            .attempts
+            .iter()
+            .filter(|_| has_idle_node)
+            .map(|value| value.endpoint_index)
+            .collect();
         let target = self.rotation.schedule_attempt(&busy_indices);
         let is_retry = age >= MIN_RETRY_AGE
             && entry_indices.iter().all(|&index| self.entries[index].is_throttled());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use dervanta_client::*;
-use dervanta_types::api::{EncodedTransaction, ReceiptsRequest, SubmitRequest};
+use dervanta_types::api::{EncodedTransaction, ReceiptsRequest};
 use dervanta_types::*;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -26,6 +26,8 @@ struct Fixture {
     client: Client,
     endpoints: Vec<String>,
     exchanges: Arc<Mutex<Vec<Exchange>>>,
+    /// Whether [`Self::start_send`] uses [`send_alone`].
+    is_exclusive: bool,
 }
 
 struct PendingSend {
@@ -84,7 +86,7 @@ impl Fixture {
             client.get_state().await.unwrap();
         }
         exchanges.lock().clear();
-        Self { chain, client, endpoints, exchanges }
+        Self { chain, client, endpoints, exchanges, is_exclusive: false }
     }
 
     fn start_send(&self, first_endpoint_index: Option<usize>) -> PendingSend {
@@ -100,15 +102,24 @@ impl Fixture {
             create_signer(1).sign_operation(&self.client.get_chain_id(), expiry, TRANSFER);
         let (client, copy) = (self.client.clone(), transaction.clone());
         let options = SendOptions { timeout: TEST_TIMEOUT, first_endpoint_index };
-        let task = tokio::spawn(async move { send_alone(&client, &copy, options).await });
+        let is_exclusive = self.is_exclusive;
+        let task = tokio::spawn(async move {
+            if is_exclusive {
+                send_alone(&client, &copy, options).await
+            } else {
+                client.send_transaction(&copy, options).await
+            }
+        });
         PendingSend { transaction, task }
     }
 
     /// Returns the index of each endpoint that has answered a submission of `transaction`.
     fn list_submissions(&self, transaction: &Transaction) -> Vec<usize> {
-        let transactions = vec![EncodedTransaction::from(transaction)];
-        let body = serde_json::to_vec(&SubmitRequest { transactions }).unwrap();
-        (self.exchanges.lock().iter().filter(|exchange| exchange.request_body == body))
+        let text = serde_json::to_string(&EncodedTransaction::from(transaction)).unwrap();
+        let is_submission = |exchange: &&Exchange| {
+            str::from_utf8(&exchange.request_body).is_ok_and(|body| body.contains(&text))
+        };
+        (self.exchanges.lock().iter().filter(is_submission))
             .filter_map(|exchange| self.endpoints.iter().position(|url| *url == *exchange.endpoint))
             .collect()
     }
@@ -151,11 +162,14 @@ async fn hedges_unanswered_submission() {
 /// The first five nodes of a send are all silent with probability 3/7.
 #[tokio::test]
 async fn submits_to_eight_nodes_while_none_answers() {
-    let mut fixture = Fixture::start_nodes(&[Honest]).await;
-    fixture.endpoints.extend(create_config(&fixture.chain, &[Stall; 7]).await.endpoints);
-    fixture.client = fixture.client.with_endpoints(fixture.endpoints.clone()).unwrap();
-    for send in Vec::from_iter((0..20).map(|_| fixture.start_send(Some(1)))) {
-        assert_eq!(fixture.complete_send(send, 1).await, [0]);
+    for is_exclusive in [false, true] {
+        let mut fixture = Fixture::start_nodes(&[Honest]).await;
+        fixture.is_exclusive = is_exclusive;
+        fixture.endpoints.extend(create_config(&fixture.chain, &[Stall; 7]).await.endpoints);
+        fixture.client = fixture.client.with_endpoints(fixture.endpoints.clone()).unwrap();
+        for send in Vec::from_iter((0..20).map(|_| fixture.start_send(Some(1)))) {
+            assert_eq!(fixture.complete_send(send, 1).await, [0]);
+        }
     }
 }
 
@@ -231,16 +245,20 @@ async fn reaches_the_next_block_and_its_receipt_with_one_correct_node_of_five() 
 /// The sends need more redundant attempts than the client has permits.
 #[tokio::test]
 async fn gives_each_of_many_concurrent_sends_to_five_nodes() {
-    let fixture =
-        Fixture::start_nodes(&[DropPending, DropPending, DropPending, DropPending, Honest]).await;
-    let sends: Vec<_> = (0..120).map(|_| fixture.start_send(Some(0))).collect();
-    for send in &sends {
-        fixture.wait_for_submissions(send, 5).await;
-    }
-    fixture.include_transactions(&sends);
-    for send in sends {
-        assert!(is_applied(&send.task.await.unwrap()));
-        assert_eq!(fixture.list_submissions(&send.transaction).len(), 5);
+    for is_exclusive in [false, true] {
+        let mut fixture =
+            Fixture::start_nodes(&[DropPending, DropPending, DropPending, DropPending, Honest])
+                .await;
+        fixture.is_exclusive = is_exclusive;
+        let sends: Vec<_> = (0..120).map(|_| fixture.start_send(Some(0))).collect();
+        for send in &sends {
+            fixture.wait_for_submissions(send, 5).await;
+        }
+        fixture.include_transactions(&sends);
+        for send in sends {
+            assert!(is_applied(&send.task.await.unwrap()));
+            assert_eq!(fixture.list_submissions(&send.transaction).len(), 5);
+        }
     }
 }
 
@@ -394,6 +412,40 @@ async fn check_retry_count(is_included: bool, expected_count: usize) {
 #[tokio::test]
 async fn limits_retries_whose_receipts_a_node_is_slow_to_serve() {
     check_retry_count(true, 128).await;
+}
+
+/// Sends that share their chunks need fewer permits than the limit, so none waits.
+#[tokio::test]
+async fn retries_every_concurrent_send_within_the_limit() {
+    let fixture = Fixture::start_with_timing(&[Overloaded, WithheldReceipts], HOUR, HOUR).await;
+    let sends = Vec::from_iter((0..200).map(|_| fixture.start_send(Some(0))));
+    // A chunk that starts after the first failure skips the overloaded node.
+    let wait_for_second_node = async {
+        for send in &sends {
+            while !fixture.list_submissions(&send.transaction).contains(&1) {
+                sleep(Duration::from_millis(5)).await;
+            }
+        }
+    };
+    timeout(TEST_TIMEOUT, wait_for_second_node).await.expect("expected more submissions");
+    let is_retry = |exchange: &&Exchange| {
+        *exchange.endpoint == *fixture.endpoints[1] && exchange.path.starts_with("/v1/transactions")
+    };
+    assert!(fixture.exchanges.lock().iter().filter(is_retry).count() <= 128);
+}
+
+#[tokio::test]
+async fn repeats_a_refused_transaction_while_its_chunk_polls_every_node() {
+    let fixture = Fixture::start_with_timing(&[Honest], HOUR, HOUR).await;
+    let chain_id = fixture.client.get_chain_id();
+    let transactions = [1, 1_000_000].map(|account| {
+        let key = dervanta_crypto::ed25519::SigningKey::from_seed(&[1; 32]);
+        Signer::new(AccountId(account), key).sign_operation(&chain_id, Height(50), TRANSFER)
+    });
+    let (client, transaction) = (fixture.client.clone(), transactions[1].clone());
+    let task = tokio::spawn(async move { send_all(&client, &transactions, HOUR).await.remove(1) });
+    fixture.wait_for_submissions(&PendingSend { transaction, task }, 3).await;
+    assert_eq!(fixture.chain.lock().pending.len(), 1);
 }
 
 #[tokio::test]
