@@ -66,9 +66,11 @@ async fn client_and_empty_node_verify_from_genesis_after_complete_replacement() 
     let groups = network.wait_for_output(&node, "group list", has_retired).await;
     network.devnet.kill_nodes();
     let page = network.run_command(&node, 0, "validator list --cursor 3 --limit 2").unwrap();
+    let next_command = format!("validator list --cursor {}", page["next_cursor"]);
+    let next_page = network.run_command(&node, 0, &next_command).unwrap();
     assert_eq!(
-        (&page["entries"][1]["address"], &page["next_cursor"]),
-        (&json!(nodes[0].address), &json!(5))
+        (&page["entries"][1]["address"], &next_page["entries"][0]["address"]),
+        (&json!(nodes[0].address), &json!(nodes[1].address))
     );
     assert!(
         network.run_command(&node, 0, "group show 9999").unwrap_err().contains("does not exist")
