@@ -51,3 +51,9 @@ A model testing the count of senders cut off 5 of 16 validators for a minute. Fo
 **Cost.** In a pause with half of 100 validators down, some nodes that are no aggregators lack links, and refuse. I estimate 3% of all.
 
 **Open above 100 validators.** By the tester's computation for random groups with closed links, 5% of a fifth of 200 never refuse, and 35% of nearly a third of 1,000. `known_issue_minority_with_a_whole_row_and_column_accepts_purchases` shows an extreme case. Two fixes remain, neither tried. Asking the column for its rows' links is exact, but adds about 40 messages a second to a stall at 10,000. Requiring two fifths of each line would find nearly every such group there, but refuse purchases in a pause with 60% down.
+
+## Refusals in a pause
+
+The same tester split 48 validators evenly. Between 14 and 18 refused a purchase at some time, against 6 or 7 before the count of senders. Nothing was lost. The unit test's model had assumed one status in each `D`, while a stalled node sends 0.75 to random neighbours.
+
+With the true rate, 10, 24 and 28 of the model's 200 nodes refuse, above its bounds of 4, 20 and 20. Using that rate in the rule gave 9, 23 and 26, and found an isolated region at 191 nodes instead of 199, so I dropped it: a refusal costs a client another endpoint, and a wrong acceptance a fee. `known_issue_some_nodes_refuse_purchases_in_a_pause` keeps the bounds.
