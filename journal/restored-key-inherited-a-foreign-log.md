@@ -29,3 +29,7 @@ The times can only add a mark. They miss a key that keeps its old modification t
 The cost is one restart fence for a node whose key file is written anew at each start. If over a third of the validators do that and upgrade together, they need `dervanta recover`.
 
 A first version also marked every unused log. A model testing this fix then could not launch a chain with keys that the previous release had registered. `restored_identity_never_inherits_the_log_of_another` requires such a log to be complete.
+
+That correction reopened the fork, as a further model testing it showed with `init`, `cp -p` and `chown -R`. An unused log is now also marked beside a key whose modification time precedes the creation of its file, which no `init` leaves. The test is `unused_log_without_an_owner_is_incomplete_for_an_identity_with_restored_times`.
+
+File times are a guess in both directions. A used log, or a key that `mv` has put in place, still passes after a recursive `chown`: `known_issue_used_log_without_an_owner_passes_for_an_identity_with_restored_times`. And the same tester paused a chain by running `chmod` on every key between the stop and the upgrade, which the changelog now names. The logs of earlier releases store no owner that could tell these cases apart.

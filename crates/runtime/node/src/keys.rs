@@ -244,6 +244,13 @@ impl KeyDirectory {
         Ok(has_only_key_changed || content_time > log.modified().ok())
     }
 
+    /// Returns whether `identity.key` has a modification time from before the creation of its file.
+    pub(crate) fn is_identity_restored(&self) -> Result<bool, KeyError> {
+        let path = self.directory.join(IDENTITY_FILE_NAME);
+        let key = path.metadata().map_err(|cause| KeyError::Io { path, cause })?;
+        Ok(key.modified().ok().zip(key.created().ok()).is_some_and(|(write, birth)| write < birth))
+    }
+
     /// Binds the safety log to this identity, unless it is another's. The caller has locked the
     /// directory.
     pub(crate) fn bind_safety_log_owner(&self) -> Result<(), KeyError> {

@@ -26,11 +26,13 @@ pub(crate) fn bind_safety_log(path: &StoragePath) -> Result<()> {
 /// incomplete if `identity.key` has changed since that was created or last written.
 fn adopt_safety_log(keys: &KeyDirectory) -> Result<()> {
     let path = keys.get_safety_log_path();
-    // An open can truncate the log, and so change its times.
+    // An open can truncate the log, and so change its times. A key that was created with an unused log
+    // is no restored file, whereas a validator may have run on a restored key for long.
     if !keys.check_safety_log_owner()?
         && path.exists()
-        && keys.is_identity_newer_than_log()?
-        && let OpenedSafetyLog::Intact { mut log, .. } = SafetyLog::open(path)?
+        && let is_identity_newer = keys.is_identity_newer_than_log()?
+        && let OpenedSafetyLog::Intact { mut log, records } = SafetyLog::open(path)?
+        && (is_identity_newer || (records.is_empty() && keys.is_identity_restored()?))
     {
         tracing::warn!(
             event = "safety_log_incomplete",
@@ -180,6 +182,39 @@ mod tests {
         let is_complete =
             lock_safety_log(&key_directory).is_ok_and(|(.., state)| !state.is_incomplete());
         assert!(!is_complete, "the log passes as current");
+    }
+
+    /// Replaces the key in a directory of an earlier release as `cp -p` and `chown -R` do, and returns
+    /// whether the log then passes as complete.
+    fn restore_identity_with_its_times(key_directory: &Path) -> bool {
+        let directory = tempfile::tempdir().unwrap();
+        let (former_directory, ..) = create_used_log(directory.path());
+        fs::remove_file(key_directory.join("safety-log-owner.json")).unwrap();
+        replace_identity(&former_directory, key_directory);
+        let paths = ["identity.key", "safety.log"].map(|name| key_directory.join(name));
+        fs::File::open(&paths[0]).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        for path in paths {
+            fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+        }
+        !load_state(key_directory).is_incomplete()
+    }
+
+    #[test]
+    fn unused_log_without_an_owner_is_incomplete_for_an_identity_with_restored_times() {
+        let directory = tempfile::tempdir().unwrap();
+        let key_directory = directory.path().join("new");
+        KeyDirectory::create(&key_directory).unwrap();
+        let has_creation_times = key_directory.metadata().unwrap().created().is_ok();
+        assert_eq!(restore_identity_with_its_times(&key_directory), !has_creation_times);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: the log passes as current")]
+    fn known_issue_used_log_without_an_owner_passes_for_an_identity_with_restored_times() {
+        let directory = tempfile::tempdir().unwrap();
+        let (key_directory, ..) = create_used_log(directory.path());
+        let is_complete = restore_identity_with_its_times(&key_directory);
+        assert!(!is_complete, "known issue: the log passes as current");
     }
 
     #[test]
