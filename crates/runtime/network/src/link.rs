@@ -29,6 +29,8 @@ const MAX_DIAL_BACKOFF: Duration = Duration::from_secs(2);
 const LINGER_DURATION: Duration = Duration::from_secs(5);
 /// Time for which a link has extended timeouts after it has lost a connection to a running peer.
 const TIMEOUT_EXTENSION_DURATION: Duration = Duration::from_mins(2);
+/// That needs over 64 persistent peers. In a smaller set, the links show a node that it is cut off.
+const MIN_EXTENSION_PROBE_FACTOR: u32 = 3;
 const MAX_CLOSING_CONNECTIONS: usize = 4;
 
 type Dial<T> = Pin<Box<dyn Future<Output = Result<T, ConnectionError>> + Send>>;
@@ -145,7 +147,7 @@ impl Link {
         let replaced = self.active.as_ref().filter(|old| !self.is_simultaneous(old, remote, now));
         let lost_incarnation = replaced.map(|old| old.remote.incarnation);
         if take(&mut self.lost_incarnation).or(lost_incarnation) == Some(remote.incarnation)
-            && self.shared.probe_factor.load(Relaxed) > 1
+            && self.shared.probe_factor.load(Relaxed) >= MIN_EXTENSION_PROBE_FACTOR
         {
             self.extension_expiry = Some(now + TIMEOUT_EXTENSION_DURATION);
         }

@@ -162,7 +162,7 @@ async fn node_with_many_links_extends_the_timeout_of_one_that_was_lost_to_a_runn
     let node = Node::start(cluster.create_config(0), SHORT_TIMEOUTS).await;
     let peer_timeouts = Timeouts { idle: LONG_DURATION, ping: LONG_DURATION, ..SHORT_TIMEOUTS };
     let peer = Node::start(cluster.create_config(1), peer_timeouts).await;
-    node.network.set_persistent_peers((1..=33).map(PeerId).collect());
+    node.network.set_persistent_peers((1..=65).map(PeerId).collect());
     node.wait_for_link_changes(&[true]).await;
     peer.network.set_blocked_peers(vec![node.id]);
     node.wait_for_link_changes(&[true, false]).await;
