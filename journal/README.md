@@ -639,3 +639,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [pending-entry-of-a-changed-list](pending-entry-of-a-changed-list.md): Rust's ordered sender sent a list beside another pending entry.
 - [restarted-standby-term](restarted-standby-term.md): A correct validator restarted a standby term, and was slashed.
 - [retries-prolonged-the-limit](retries-prolonged-the-limit.md): Refused retries kept a node's admission limit forever.
+- [refused-entry-waited-for-its-chunk](refused-entry-waited-for-its-chunk.md): A refused transaction waited for the block of the others in its chunk.

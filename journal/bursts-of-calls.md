@@ -77,3 +77,8 @@ A model testing that change found both on real nodes, without any fault.
 
 The tests are `reads_of_a_suspended_stream_block_no_other_read`, `suspended_holder_of_a_lock_only_delays_another_call` and
 `only_a_send_in_the_same_runtime_joins_a_chunk`. A program with one runtime for each thread again needs a connection for each send.
+
+The next model testing it found two older cases of that kind, which stay open.
+
+- **Calls that sign for items finish in their order of start,** so that a cancellation covers the listing before it. One that its caller no longer polls blocked all later ones without end. They now fail after the read timeout. Overtaking it could let the listing beat its cancellation, and a task of its own would need a copy of the signer's secret key. The test is `known_issue_suspended_signature_for_an_item_blocks_later_ones`.
+- **An idle runtime keeps its pooled connections and the permits of its cancelled reads,** so the reads of another runtime fail. That has no test. A pool for each runtime would fix it, and was not tried.

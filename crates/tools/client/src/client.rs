@@ -14,6 +14,7 @@ use crate::height_cache::HeightCache;
 use crate::height_store::{HeightStore, StoredHeight};
 use crate::own_listings::OwnListings;
 use crate::pacing::Pacing;
+use crate::read_permits::ReadPermits;
 use crate::send_queue::SendQueue;
 use crate::shared_reads::ReadLock;
 use crate::{
@@ -58,7 +59,7 @@ pub struct Client {
     /// Held during the read of the state for a quote.
     quote_read_lock: Arc<ReadLock>,
     /// Makes the calls that sign for items finish in the order in which they start.
-    pub(crate) signing_mutex: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) signing_permit: Arc<ReadPermits>,
     pub(crate) own_listings: Arc<Mutex<OwnListings>>,
     pub(crate) known_tables: Arc<Mutex<KnownTables>>,
     /// The last confirmed timestamp of `highest_state`, and its arrival. It corrects a slow clock.
@@ -111,7 +112,7 @@ impl Client {
                 send_queue: Arc::default(),
                 highest_state: Arc::default(),
                 quote_read_lock: Arc::default(),
-                signing_mutex: Arc::default(),
+                signing_permit: Arc::new(ReadPermits::new(1)),
                 own_listings: Arc::default(),
                 known_tables: Arc::default(),
                 confirmed_timestamp: Arc::default(),

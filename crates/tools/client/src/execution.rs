@@ -2,7 +2,6 @@
 
 use dervanta_types::api::ApiError;
 use dervanta_types::*;
-use futures::future::OptionFuture;
 
 use crate::client::Client;
 use crate::own_listings::{MAX_LISTING_COUNT, iter_listed_items};
@@ -102,12 +101,17 @@ impl Client {
         let builder =
             signer.get_scoped_key().into_iter().fold(builder, TransactionBuilder::with_scoped_key);
         let has_items = builder.iter_versioned_items().next().is_some();
-        let _guard = OptionFuture::from(has_items.then(|| self.signing_mutex.lock())).await;
-        let mut transaction = self.prepare_versioned_builder(builder).await?.0;
-        signer.add_account_signature(&self.config.chain_id, &mut transaction)?;
-        signer.log.store_listings(&self.config.chain_id, &transaction.body);
-        self.record_listings(&transaction.body);
-        Ok(transaction)
+        let sign = async {
+            let mut transaction = self.prepare_versioned_builder(builder).await?.0;
+            signer.add_account_signature(&self.config.chain_id, &mut transaction)?;
+            signer.log.store_listings(&self.config.chain_id, &transaction.body);
+            self.record_listings(&transaction.body);
+            Ok(transaction)
+        };
+        match has_items {
+            true => self.signing_permit.run_read(self.config.read_timeout, sign).await,
+            false => sign.await,
+        }
     }
 
     /// Returns the unsigned transaction of `builder` at the current prices. The precondition of each

@@ -1,4 +1,4 @@
-//! Bounds the concurrent reads of records, each of which holds a connection.
+//! Bounds the number of concurrent reads, and starts them in order.
 
 use std::pin::pin;
 use std::sync::atomic::AtomicU64;
@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use crate::ClientError;
 
+/// Each read of a record holds a connection.
 const MAX_CONCURRENT_READ_COUNT: usize = 128;
 
 pub(crate) struct ReadPermits {
@@ -19,14 +20,15 @@ pub(crate) struct ReadPermits {
 
 impl Default for ReadPermits {
     fn default() -> Self {
-        Self {
-            permits: Semaphore::new(MAX_CONCURRENT_READ_COUNT),
-            success_count: AtomicU64::new(0),
-        }
+        Self::new(MAX_CONCURRENT_READ_COUNT)
     }
 }
 
 impl ReadPermits {
+    pub fn new(permit_count: usize) -> Self {
+        Self { permits: Semaphore::new(permit_count), success_count: AtomicU64::new(0) }
+    }
+
     /// Runs `read` in its turn. The wait for that fails if no read succeeds in a whole `read_timeout`.
     pub async fn run_read<T>(
         &self,

@@ -141,6 +141,7 @@ fn two_pauses_of_four_days_expire_no_checkpoint() {
         verifier.verify_state(&chain.get_state()).unwrap();
         checkpoint = verifier.get_checkpoint();
         let expiry_ms = time_ms + chain.genesis.get_max_key_age_ms();
+        assert!(!checkpoint.is_expired(&chain.genesis, expiry_ms));
         assert!(checkpoint.is_expired(&chain.genesis, expiry_ms + 1));
     }
 }

@@ -68,6 +68,20 @@ fn start_call<F: Future>(call: F) -> impl Future<Output = F::Output> {
     call
 }
 
+/// The failure is a timeout, and not a wait without end.
+#[tokio::test]
+#[should_panic(expected = "known issue: a suspended call blocks a later one: Timeout")]
+async fn known_issue_suspended_signature_for_an_item_blocks_later_ones() {
+    let (chain, signer) = (create_old_chain(Duration::from_secs(3600)), create_signer(1));
+    let config = create_config(&chain, &[Fault::Honest]).await;
+    let client = Client::connect(ClientConfig { read_timeout: Duration::from_secs(10), ..config });
+    let client = client.await.unwrap();
+    let _listing = start_call(client.sign_builder(&signer, build_change(INITIAL_VERSION, Some(5))));
+    let cancellation = client.sign_builder(&signer, build_change(INITIAL_VERSION, None));
+    let result = tokio::time::timeout(Duration::from_secs(120), cancellation).await.unwrap();
+    result.expect("known issue: a suspended call blocks a later one");
+}
+
 #[tokio::test]
 async fn signs_nothing_without_the_version_that_the_caller_read() {
     let client = connect_client(&create_market(), &[Fault::Honest]).await;
