@@ -17,6 +17,10 @@ CI refused a submission in its web job without naming the test. A model that rer
 
 The longer durations add about four minutes of waiting, spread over the workers.
 
+## A request that passed its route
+
+`a cancellation after a reload revokes a listing that arrives after it` failed once on a busy machine: both transactions had applied. The ledger refuses that listing after the cancellation, so it must have reached a node earlier, although the test aborts every submission. I first suspected `?retry=true`, which the route's pattern lacks, but only a 429 causes that. Playwright continues a request that has no network ID without consulting any route, and the page repeats its submissions while the test reloads it. That cause is from reading. The two tests that reload during a blocked submission now replace `fetch` in the page, with the same assertions.
+
 ## A failed attempt
 
 Two test functions first repeated a step up to twice, if it had failed after its close time or beside a gap in the blocks' timestamps. A second model that read the change removed them. They accepted any error, and every failure that ends in a timeout comes after the close time, so they could hide an intermittent fault. A gap could itself be such a fault.

@@ -33,6 +33,31 @@ async function createOwner(item: number) {
   return player;
 }
 
+/**
+ * Fails every submission of `player`, and passes its transactions to `onTransaction`. A route would
+ * let through a request that the page starts while it unloads.
+ */
+async function blockSubmissions(
+  { page }: Visitor,
+  onTransaction?: (transaction: Transaction) => void,
+) {
+  await page.exposeFunction('reportSubmission', (body: string) => {
+    for (const hex of (JSON.parse(body) as { transactions: string[] }).transactions)
+      onTransaction?.(decodeTransaction(hex));
+  });
+  await page.addInitScript(() => {
+    const scope = globalThis as typeof globalThis & { reportSubmission(body: unknown): void };
+    const sendRequest = fetch.bind(globalThis);
+    scope.fetch = (input, options) => {
+      if (!(input instanceof URL) || input.pathname !== '/v1/transactions')
+        return sendRequest(input, options);
+      scope.reportSubmission(options?.body);
+      return Promise.reject(new TypeError('the test blocks submissions'));
+    };
+  });
+  await page.reload();
+}
+
 test.each([
   ['before', 1],
   ['after', 2],
@@ -40,12 +65,7 @@ test.each([
   const [player, client] = await Promise.all([createOwner(item), connectClient(site.devnet)]);
   const transactions = new Map<string, Transaction>();
   player.allowsFailedRequests = true;
-  await player.page.route('**/v1/transactions', (route) => {
-    const body = route.request().postDataJSON() as { transactions: string[] };
-    for (const transaction of body.transactions.map(decodeTransaction))
-      transactions.set(transaction.body.operation.type, transaction);
-    return route.abort();
-  });
+  await blockSubmissions(player, (sent) => transactions.set(sent.body.operation.type, sent));
   for (const [index, label] of ['List for sale', 'Cancel the listing'].entries()) {
     await player.submitForm(label, { Price: 1 });
     await player.clickButton('Confirm');
@@ -63,7 +83,7 @@ test.each([
 test('an item has no more pending listings than a cancellation can revoke', async () => {
   const player = await createOwner(6);
   player.allowsFailedRequests = true;
-  await player.page.route('**/v1/transactions', (route) => route.abort());
+  await blockSubmissions(player);
   for (const price of [1, 2, 3]) {
     await player.submitForm(price === 1 ? 'List for sale' : 'Change the price', {
       Price: price,
