@@ -1,6 +1,6 @@
 # A stall under chosen victims at 10,000 validators
 
-**Open.** Nothing is fixed, and no fix has been tried.
+**Partly fixed, and not run again at that size.** The [last sections](#fixes) have the fixes, and what they did among 960 validators with a limited packet rate.
 
 Two runs had 10,000 validators on 250 hosts. A host's tunnel carries about 100,000 TCP segments a second, and 10 to 20% of its CPU time was stolen. In the run with 500 ms rounds, about 100 role holders were paused from second 75 to 105. Height 145 was final at second 81, the median commit vote for height 146 was signed at 86, and that height was final at 136. That is 31 s after the release, and 11 s after 3,000 validators were killed, so **the run does not show that the stall ends unaided**. With 5 s rounds, the return of 3,000 validators caused a gap of 31 s.
 
@@ -30,7 +30,7 @@ Messages are for each node and second. A message counts as sent when it is queue
 
 ## Shown by tests
 
-| Test, after `known_issue_` | Result |
+| Test at that time, after `known_issue_` | Result |
 | --- | --- |
 | `late_pushes_multiply_the_control_messages` | With pushes 300 ms late and no loss, 128 nodes send 48,641 control messages in 10 s instead of 9,531. A pulled batch costs a request and four statuses (`PULL_STATUS_COUNT`), and two pulls change the parent. The run had 4.1 statuses for each response. |
 | `votes_to_disconnected_aggregators_have_no_backoff` | A voter sends 139 votes to disconnected peers in the first 15 s of a stall, and 199 in the fourth. Each open vote goes to 12 aggregators and all volunteers every 1.5 s. |
@@ -55,15 +55,47 @@ It is unknown why row links failed more than others, and what first delayed the 
 
 A delay of 500 ms on every lane message, instead of on pushes only, multiplied the control messages by 2.9 at first and by 1.9 after 10 s.
 
-## Fixes to try, in order
-
-1. Record closed links and dials by cause and by kind of peer, for each second. Reproduce the stall on fewer hosts with a packet limit. That tests inferences 1 and 2.
-2. Limit the statuses after pulls with a token bucket, and keep a parent whose pushes are late but arrive. This slows the repair after a faulty producer.
-3. Let a dial that timed out back off even if a message waits, and limit a node's concurrent dials. Extend the ping timeout while many links are late at once, so that congestion closes no link.
-4. Send retried votes to connected aggregators, with an exponential backoff for the others. A peer that reconnects already gets the vote at once.
-5. Have two aggregators of each row serve each volunteer collector, and lengthen the volunteer period as a stall lasts. Both weaken the defence against chosen victims, so its tests must pass unchanged.
-6. Scale the interval between diagnosis queries with the number of validators, as for scrapes.
-
 ## Question for a cluster
 
 960 validators do not stall on hosts whose links have room. Do they, if each host's packet rate is limited to about twice its healthy rate, as it was at 10,000? Which timeout then closes the links, and which of the fixes ends the stall? One machine cannot answer that, since it lacks the CPU time for 960 validators.
+
+## A reproduction at 960
+
+24 hosts with 8 cores ran 40 validators each, in four regions with round trips of 20 to 280 ms and 0.1% loss. Rounds were 500 ms, and the load 3,000 tx/s on 300,000 accounts. A token bucket filter with a queue of 1 s limited each host to about 22,000 outgoing packets a second, against 17,000 in health. After 30 s of chosen victims and 25 s without them, it allowed 7,000 for 15 s, and 50 s of recovery followed.
+
+A limit of 32,000 caused no stall. With 22,000, the old code had the message counts of the large run: the lanes' statuses, requests and subscriptions rose from 11 to 226 a second, while consensus sent no more than in health. **So the lanes were the amplifier, and the redials were not.** Most links closed by the acknowledgement timeout of about 2 s, and not by a ping as I had inferred. That timeout is shortest between nearby nodes, which would explain why row links failed first. Once a round trip took over 2.5 s, the dials failed too.
+
+## Fixes
+
+| Fix | Test |
+| --- | --- |
+| [The lanes bound their control messages](lane-control-messages.md), and probe before a standby term. | `late_pushes_do_not_multiply_the_control_messages` |
+| Each round trip of a dial has its own timeout. | None of its own |
+| A link that was lost to a running peer gets timeouts that are four times as long. | `node_with_many_links_extends_the_timeout_of_one_that_was_lost_to_a_running_peer` |
+| A long wait [backs off](../docs/spec/protocol.md#backoff) its retries and volunteers. | The three in `stall_traffic.rs` |
+| Scrapes start fewer diagnosis queries in a large set. | `scrapes_of_all_validators_cause_a_bounded_rate_of_dials` |
+
+Three builds ran in turn on the same hosts, three times each. The figures cover the 120 s from the start of the attack.
+
+| | `5999ccf9` | `9ee587fc` without the second to fourth fix | `9ee587fc` |
+| --- | --- | --- | --- |
+| Final blocks | 35, 21, 43 | 41, 64, 42 | 61, 54, 67 |
+| Transactions with a receipt, % | 73, 28, 92 | 90, 97, 96 | 93, 96, 97 |
+| Longest time without a block, s | 44, 44, 23 | 24, 18, 19 | 14, 14, 19 |
+| Messages of a node each second after the release | 417, 440, 401 | 237, 240, 269 | 227, 228, 246 |
+| Dials that timed out around the lowest limit, thousands | 66, 65, 50 | 67, 51, 54 | 9, 2, 10 |
+| p50 of the last 25 s, s | 7.3, no median, 3.7 | 5.1, 1.7, 4.0 | 2.3, 2.5, 1.8 |
+| p99 before the attack, s | 2.0, 1.7, 2.0 | 1.9, 2.0, 2.2 | 2.2, 1.8, 1.9 |
+
+The second run of the old code never recovered. No run had a violation, but the six of the new builds lack the final check: it exceeded the 8 s that I had allowed, probably because a client now runs 128 reads at once instead of 512. The ranges of the last two columns overlap, except for the dials. In one earlier run on other hosts, the transport's and consensus's fixes without those of the lanes gained nothing.
+
+One run with 5 s rounds and 26,000 packets had a burst of 12,000 tx/s, 30% killed and their return. With the lanes' first fix and the four others, the longest gap was 9.6 s, and the p99 was 6.5 s again 40 s after the return. I lost the load records of the old code's run, so nothing is compared.
+
+**Cost.** In a set of over about 290, a long stall can end up to `8D` later. A dead peer whose link was replaced in the last 2 minutes takes four times as long to detect.
+
+## What was rejected, and what remains
+
+- **One timeout factor for all links of a node,** raised once a third of them are down. That cannot tell congestion from being cut off, in which a node must soon refuse purchases.
+- **Two aggregators of each row for each volunteer collector.** With 30% faulty, 9% of the rows would lack a correct one, and a quorum can spare 5%.
+- **Not renewing a suspicion while volunteers run.** With an overdue step every few seconds, it would start again at once.
+- **Open:** the attack still holds the hosts at their limit, with a p50 of about 20 s. Blocks hold 1.7 times the bytes for each receipt, and [70% of the bytes are pulled](lane-control-messages.md#open). A standby producer dials its gateways only once it has revealed its ticket, and sends to those that are connected, so its first batches probably miss the roots. Their pulls then also replace parents in the scheduled lane's tree. That is from reading.

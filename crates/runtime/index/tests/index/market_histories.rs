@@ -247,31 +247,48 @@ fn remove_returns(directory: &Path) {
     database.persist(fjall::PersistMode::SyncAll).unwrap();
 }
 
+fn list_returns(node: &Node, chain: &TestChain) -> Vec<ReturnEntry> {
+    let accounts = (0..chain.read_ledger().get_summary().account_count).map(AccountId);
+    let read_entries = |account| {
+        node.read_list(Some(Height(1)), |index, page| {
+            index.read_history(account, PageRequest { has_returns: true, ..page })
+        })
+    };
+    Vec::from_iter(accounts.flat_map(read_entries).filter_map(|entry| match entry {
+        AccountHistoryEntry::Return(entry) => Some(entry),
+        _ => None,
+    }))
+}
+
 #[test]
 fn older_history_gains_the_returns_of_each_block_that_the_node_can_execute() {
     for base_height in [0, 10].map(Height) {
         let (chain, directory) = (create_chain(0), TempDir::new().unwrap());
-        let list_returns = |node: &Node| {
-            let accounts = (0..chain.read_ledger().get_summary().account_count).map(AccountId);
-            let read_entries = |account| {
-                node.read_list(Some(Height(1)), |index, page| {
-                    index.read_history(account, PageRequest { has_returns: true, ..page })
-                })
-            };
-            Vec::from_iter(accounts.flat_map(read_entries).filter_map(|entry| match entry {
-                AccountHistoryEntry::Return(entry) => Some(entry),
-                _ => None,
-            }))
-        };
-        let mut expected = list_returns(&Node::start(&chain, directory.path()));
+        let mut expected = list_returns(&Node::start(&chain, directory.path()), &chain);
         expected.retain(|entry| entry.height > base_height);
         assert!(!expected.is_empty());
         remove_returns(directory.path());
 
         chain.availability.lock().base_height = base_height;
         let node = Node::start(&chain, directory.path());
-        node.wait_until(|| list_returns(&node) == expected);
+        node.wait_until(|| list_returns(&node, &chain) == expected);
     }
+}
+
+/// A snapshot of height 10 and all later blocks are intact.
+#[test]
+#[should_panic(expected = "timeout after")]
+fn known_issue_lost_block_stops_the_replay_of_later_returns() {
+    let (chain, directory) = (create_chain(0), TempDir::new().unwrap());
+    let last_return = list_returns(&Node::start(&chain, directory.path()), &chain)
+        .into_iter()
+        .find(|entry| entry.height > Height(10))
+        .unwrap();
+    remove_returns(directory.path());
+
+    chain.availability.lock().damaged_height = Some(Height(1));
+    let node = Node::start(&chain, directory.path());
+    node.wait_until(|| list_returns(&node, &chain).contains(&last_return));
 }
 
 #[test]
