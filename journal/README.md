@@ -640,3 +640,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [restarted-standby-term](restarted-standby-term.md): A correct validator restarted a standby term, and was slashed.
 - [retries-prolonged-the-limit](retries-prolonged-the-limit.md): Refused retries kept a node's admission limit forever.
 - [refused-entry-waited-for-its-chunk](refused-entry-waited-for-its-chunk.md): A refused transaction waited for the block of the others in its chunk.
+- [pruning-removed-an-overlapping-segment](pruning-removed-an-overlapping-segment.md): Pruning removed an overlapping segment with retained blocks.

@@ -160,7 +160,8 @@ impl HeightLog {
     }
 
     /// Returns the readable segments that start below `first_height` and yet reach `height`. They exist
-    /// only in a directory that was copied over an earlier copy with other segment boundaries.
+    /// after an interrupted repair of an unreadable segment, and in a directory that was copied over an
+    /// earlier copy with other segment boundaries.
     fn iter_overlapping_segments(
         &self,
         first_height: u64,
@@ -274,13 +275,26 @@ impl HeightLog {
             })
     }
 
-    /// Removes the first segment if the second starts at or below `height`, and returns whether it does.
-    fn remove_first_segment(&self, height: u64) -> Result<bool> {
-        let removed_height = {
-            let first_heights = &mut self.index.write().first_heights;
-            let is_obsolete = first_heights.range(..=height).nth(1).is_some();
-            is_obsolete.then(|| first_heights.pop_first()).flatten()
+    /// Returns whether the second segment starts at or below `height`, and the first cannot supply a
+    /// record from there on.
+    fn is_first_segment_obsolete(&self, height: u64) -> bool {
+        let index = self.index.read();
+        let mut first_heights = index.first_heights.range(..=height).copied();
+        let (Some(first_height), Some(_)) = (first_heights.next(), first_heights.next()) else {
+            return false;
         };
+        *compute_height_range(first_height).end() < height
+            || match self.load_segment(index, first_height) {
+                Ok(segment) => segment.get_last_height() < height,
+                Err(error) => error.is_corruption(),
+            }
+    }
+
+    /// Removes the first segment if it holds only heights below `height`, and returns whether it does.
+    fn remove_first_segment(&self, height: u64) -> Result<bool> {
+        let removed_height = (self.is_first_segment_obsolete(height))
+            .then(|| self.index.write().first_heights.pop_first())
+            .flatten();
         if let Some(last_height) = self.get_range().and_then(|range| range.start().checked_sub(1)) {
             self.damaged_heights.lock().remove(0..=last_height);
         }

@@ -273,6 +273,16 @@ fn partial_segment_of_an_earlier_copy_hides_no_record() {
 }
 
 #[test]
+fn pruning_keeps_an_overlapping_segment_while_it_supplies_a_retained_record() {
+    let fixture = create_overlapping_segments();
+    let log = fixture.open_log();
+    for (height, first_height) in [(50, 32), (63, 32), (64, 64)] {
+        log.prune_before(height).unwrap();
+        assert_heights(&log, first_height..=100, 10);
+    }
+}
+
+#[test]
 fn truncation_removes_the_records_of_overlapping_segments() {
     let fixture = create_overlapping_segments();
     let log = fixture.open_log();
