@@ -50,7 +50,31 @@ A model testing the count of senders cut off 5 of 16 validators for a minute. Fo
 
 **Cost.** In a pause with half of 100 validators down, some nodes that are no aggregators lack links, and refuse. I estimate 3% of all.
 
-**Open above 100 validators.** By the tester's computation for random groups with closed links, 5% of a fifth of 200 never refuse, and 35% of nearly a third of 1,000. `known_issue_minority_with_a_whole_row_and_column_accepts_purchases` shows an extreme case. Two fixes remain, neither tried. Asking the column for its rows' links is exact, but adds about 40 messages a second to a stall at 10,000. Requiring two fifths of each line would find nearly every such group there, but refuse purchases in a pause with 60% down.
+## Above 100 validators
+
+By the tester's computation for random groups with closed links, 5% of a fifth of 200 never refused, and 35% of nearly a third of 1,000. No rule on a node's own lines can fix that: a group of 28 among 200 can be one node's whole row and column.
+
+I compared two fixes in a model of the grid, with 1,000 random groups for each cell and 100 at 10,000. One requires 1.5 standard deviations more than a third of each line. In the other, a node that has lost half of a line sends its links to its neighbours, and each counts the validators that it reaches in two hops. The table has the percentage of a group's nodes that accept.
+
+| Validators, group | Before | Margin | Two hops |
+| --- | --- | --- | --- |
+| 200, 30% | 36.7 | 0.4 | 0 |
+| 200, 33% | 45.4 | 0.2 | 0.2 |
+| 200, 50% | 91.7 | 16.1 | 85.0 |
+| 200, 70% | 100 | 85.7 | 100 |
+| 1,000, 33% | 35.8 | 0.6 | 0 |
+| 1,000, 50% | 96.4 | 50.2 | 92.4 |
+| 10,000, 33% | 25 | 0 | 0 |
+| 10,000, 45% | 99 | 62 | 33 |
+| 10,000, 50% | 100 | 94 | 99 |
+
+The margin would refuse purchases in every slow height with 30% down, so I built the count. It uses the existing link report, which earlier releases ignore unless they have asked. Asking only the column, my earlier plan, is not exact: it sees a quarter of a random half. The 0.2% come from neighbours that keep half of both lines, send nothing, and count as fully linked.
+
+The tests are `minority_with_a_whole_row_and_column_refuses_while_its_reports_are_current` and `random_minority_refuses_and_most_of_a_larger_group_accepts`.
+
+**Cost.** A node that has lost half of a line in a slow height sends up to 12 small messages a second. With a random 55% of a large set down, most of the others now refuse.
+
+**Limit.** The count needs closed links, which takes up to 34 s, and then a report, which takes up to 16.5 s at 10,000. Some delay is unavoidable: until a timeout passes, a node that is cut off sees what it would see in a pause, and in a pause it must accept.
 
 ## Refusals in a pause
 

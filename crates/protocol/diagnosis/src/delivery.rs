@@ -11,7 +11,9 @@ use dervanta_overlay::list_line_peers;
 use dervanta_types::api::PauseReason;
 use dervanta_types::{Height, Parameters, ValidatorId, compute_quorum};
 
+use super::message::LinkReport;
 use super::neighbours::Neighbours;
+use super::reach::ReachCheck;
 
 /// Shorter network delays would mistake a busy machine for a lost connection.
 const MIN_DELAY: Duration = Duration::from_millis(500);
@@ -37,6 +39,8 @@ pub(super) struct DeliveryCheck {
     delay: Duration,
     /// The arrival time and the height in progress of each neighbour's last status.
     last_statuses: BTreeMap<ValidatorId, (Duration, Height)>,
+    /// Only a set of over [`MAX_LINKED_SET_COUNT`] uses it.
+    pub reach: ReachCheck,
 }
 
 impl DeliveryCheck {
@@ -46,12 +50,34 @@ impl DeliveryCheck {
             max_height_duration: Duration::from_millis(parameters.round_interval_ms) + 4 * delay,
             delay,
             last_statuses: BTreeMap::new(),
+            reach: ReachCheck::new(delay),
         }
     }
 
     /// Records that the neighbour `peer` has `height` in progress.
     pub fn record_status(&mut self, now: Duration, peer: ValidatorId, height: Height) {
         self.last_statuses.insert(peer, (now, height));
+    }
+
+    fn is_following_chain(&self, progress: &RoundProgress, is_synced: bool) -> bool {
+        is_synced && progress.is_live && progress.height_duration <= self.max_height_duration
+    }
+
+    /// Returns the report that the node's connected neighbours need for [`Self::find_fault`].
+    pub fn poll_link_report(
+        &mut self,
+        now: Duration,
+        progress: &RoundProgress,
+        is_synced: bool,
+        neighbours: &Neighbours,
+        validators: &[ValidatorId],
+    ) -> Option<LinkReport> {
+        if validators.len() <= MAX_LINKED_SET_COUNT || self.is_following_chain(progress, is_synced)
+        {
+            return None;
+        }
+        let lines = list_line_peers(validators, progress.local_id)?;
+        self.reach.poll_report(now, progress, neighbours, &lines)
     }
 
     /// `validators` is the set of the height in progress, in position order.
@@ -65,7 +91,7 @@ impl DeliveryCheck {
     ) -> Option<DeliveryFault> {
         let [.., max_delay_count] = PERIOD_DELAY_COUNTS;
         self.last_statuses.retain(|_, (time, _)| now < *time + max_delay_count * self.delay);
-        if is_synced && progress.is_live && progress.height_duration <= self.max_height_duration {
+        if self.is_following_chain(progress, is_synced) {
             return None;
         }
         if neighbours.find_target_height(progress).is_some() {
@@ -90,11 +116,14 @@ impl DeliveryCheck {
                 || line.iter().filter(|&&peer| neighbours.is_connected(peer)).count() <= max_count
                 || self.has_few_senders(now, line, max_count, neighbours)
         };
-        // The lines of a small set are too short to be samples of it.
+        // The lines are only samples of the set, and those of a small one are too short.
         let is_unlinked =
             |&&id: &&ValidatorId| id != progress.local_id && !neighbours.is_connected(id);
-        let lacks_links = validators.len() <= MAX_LINKED_SET_COUNT
-            && validators.iter().filter(is_unlinked).count() >= compute_quorum(validators.len());
+        let lacks_links = if validators.len() <= MAX_LINKED_SET_COUNT {
+            validators.iter().filter(is_unlinked).count() >= compute_quorum(validators.len())
+        } else {
+            self.reach.is_quorum_unreached(now, progress, neighbours, validators)
+        };
         if lacks_links || lines.iter().any(lacks_quorum) {
             return Some(DeliveryFault::Disconnected);
         }
@@ -135,6 +164,7 @@ impl DeliveryCheck {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
     use std::ops::Range;
 
     use dervanta_crypto::{Hash, Sampler};
@@ -146,7 +176,7 @@ mod tests {
     const HEIGHT: Height = Height(9);
     const NOW: Duration = Duration::from_secs(100);
 
-    /// Validator 0, whose height has lasted for a minute.
+    /// A validator whose height has lasted for a minute.
     struct Node {
         check: DeliveryCheck,
         neighbours: Neighbours,
@@ -158,13 +188,17 @@ mod tests {
 
     impl Node {
         fn new(validator_count: u32) -> Self {
+            Self::with_id(validator_count, ValidatorId(0))
+        }
+
+        fn with_id(validator_count: u32, local_id: ValidatorId) -> Self {
             let validators = Vec::from_iter((0..validator_count).map(ValidatorId));
-            let peers = list_line_peers(&validators, ValidatorId(0)).unwrap().concat();
+            let peers = list_line_peers(&validators, local_id).unwrap().concat();
             let mut neighbours = Neighbours::default();
             neighbours.set_peers(&peers);
             peers.iter().for_each(|&peer| neighbours.handle_link_change(peer, true));
             let progress = RoundProgress {
-                local_id: ValidatorId(0),
+                local_id,
                 height: HEIGHT,
                 view: View(0),
                 step: PauseReason::Prepare,
@@ -193,6 +227,11 @@ mod tests {
             for &peer in &self.peers[indices] {
                 self.neighbours.handle_link_change(peer, false);
             }
+        }
+
+        fn poll_link_report(&mut self, now: Duration) -> Option<LinkReport> {
+            let Self { check, progress, neighbours, validators, .. } = self;
+            check.poll_link_report(now, progress, true, neighbours, validators)
         }
 
         fn find_fault(&mut self) -> Option<DeliveryFault> {
@@ -244,17 +283,75 @@ mod tests {
         }
     }
 
-    /// Only the row and the column, 28 of 200 validators, are still connected.
+    /// Returns the members of `group` after their other links have closed, with the link reports that
+    /// they have exchanged at `report_time`.
+    fn isolate_group(
+        validator_count: u32,
+        group: &BTreeSet<ValidatorId>,
+        report_time: Duration,
+    ) -> BTreeMap<ValidatorId, Node> {
+        let mut nodes =
+            BTreeMap::from_iter(group.iter().map(|&id| (id, Node::with_id(validator_count, id))));
+        let mut reports = Vec::new();
+        for (&id, node) in &mut nodes {
+            for index in 0..node.peers.len() {
+                if group.contains(&node.peers[index]) {
+                    node.receive_statuses(index..index + 1, NOW, HEIGHT);
+                } else {
+                    node.disconnect_peers(index..index + 1);
+                }
+            }
+            reports.extend(node.poll_link_report(report_time).map(|report| (id, report)));
+        }
+        for Node { check, neighbours, .. } in nodes.values_mut() {
+            for (id, report) in &reports {
+                check.reach.record_report(report_time, *id, report, neighbours);
+            }
+        }
+        nodes
+    }
+
+    /// Only the row and the column of validator 0, which are 28 of 200, are still connected.
     #[test]
-    #[should_panic(expected = "known issue: a group with a node's row and column finds no fault")]
-    fn known_issue_minority_with_a_whole_row_and_column_accepts_purchases() {
-        let mut node = Node::new(200);
-        node.receive_statuses(0..node.peers.len(), NOW, HEIGHT);
-        let fault = node.find_fault();
-        assert!(
-            fault.is_some(),
-            "known issue: a group with a node's row and column finds no fault"
-        );
+    fn minority_with_a_whole_row_and_column_refuses_while_its_reports_are_current() {
+        let group = Node::new(200).peers.into_iter().chain([ValidatorId(0)]).collect();
+        let create_node = |time| isolate_group(200, &group, time).pop_first().unwrap().1;
+        let mut node = create_node(NOW);
+        assert_eq!(node.find_fault(), Some(DeliveryFault::Disconnected));
+        node.progress.height = HEIGHT.get_next();
+        assert_eq!(node.find_fault(), None);
+        assert_eq!(create_node(NOW - Duration::from_secs(10)).find_fault(), None);
+    }
+
+    #[test]
+    fn random_minority_refuses_and_most_of_a_larger_group_accepts() {
+        let mut sampler = Sampler::new(Hash([7; 32]));
+        for validator_count in [128, 200, 1_000] {
+            let [minority, half, majority] = [30, 50, 66].map(|percent| {
+                let member_count = validator_count as usize * percent / 100;
+                let ids = sampler.sample_distinct(validator_count.into(), member_count);
+                let group = ids.into_iter().map(|id| ValidatorId(id as u32)).collect();
+                let nodes = isolate_group(validator_count, &group, NOW).into_values();
+                let faults = nodes.map(|mut node| node.find_fault());
+                faults.filter(Option::is_none).count() as f64 / member_count as f64
+            });
+            assert!(
+                minority == 0.0 && half > 0.6 && majority > 0.9,
+                "validator_count={validator_count}: accepting shares {minority}, {half}, {majority}"
+            );
+        }
+    }
+
+    #[test]
+    fn reports_its_links_only_in_a_slow_height_with_half_of_a_line_lost_and_at_a_bounded_rate() {
+        let mut node = Node::new(10_000);
+        node.disconnect_peers(0..49);
+        assert_eq!(node.poll_link_report(NOW), None);
+        node.disconnect_peers(49..50);
+        let times = (0..33).map(|second_count| NOW + Duration::from_secs(second_count));
+        assert_eq!(times.filter_map(|time| node.poll_link_report(time)).count(), 2);
+        node.progress.height_duration = Duration::ZERO;
+        assert_eq!(node.poll_link_report(2 * NOW), None);
     }
 
     /// Admission accepts purchases while there is no fault.

@@ -13,6 +13,7 @@ mod message;
 mod monitor;
 mod neighbours;
 mod query;
+mod reach;
 mod responder;
 #[cfg(test)]
 mod tests;

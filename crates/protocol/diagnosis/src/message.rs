@@ -23,7 +23,8 @@ pub enum DiagnosisMessage {
     Query(Height),
     /// Answers [`DiagnosisMessage::Query`]. A node that cannot vote also sends it to its neighbours.
     Report(CollectorReport),
-    /// Answers [`DiagnosisMessage::create_link_query`].
+    /// Answers [`DiagnosisMessage::create_link_query`]. A node that has lost half of its row or
+    /// column also sends it to its neighbours.
     Links(LinkReport),
 }
 

@@ -138,6 +138,7 @@ impl Monitor {
         match message {
             DiagnosisMessage::Query(height) => self.responder.answer_query(now, peer, height),
             DiagnosisMessage::Links(report) => {
+                self.delivery_check.reach.record_report(now, peer, &report, &self.neighbours);
                 self.stall.as_mut()?.open_query.as_mut()?.add_link_report(peer, &report);
                 None
             }
@@ -201,6 +202,16 @@ impl Monitor {
             &self.neighbours,
             &host.validators,
         );
+        if let Some(report) = self.delivery_check.poll_link_report(
+            now,
+            &progress,
+            host.is_synced,
+            &self.neighbours,
+            &host.validators,
+        ) {
+            let recipients = self.neighbours.list_connected_peers();
+            update.messages.push((recipients, DiagnosisMessage::Links(report)));
+        }
         if (needs_checkpoint || progress.participation == Participation::IncompleteLog)
             && now >= self.next_announcement_time
         {

@@ -42,6 +42,14 @@ impl Neighbours {
         final_height.map(|held| *held = Height(height.0.saturating_sub(1))).is_some()
     }
 
+    pub(super) fn contains_peer(&self, peer: ValidatorId) -> bool {
+        self.heights.contains_key(&peer)
+    }
+
+    pub(super) fn count_peers(&self) -> usize {
+        self.heights.len()
+    }
+
     pub(super) fn is_connected(&self, peer: ValidatorId) -> bool {
         self.connected_peers.contains(&peer)
     }
