@@ -16,4 +16,4 @@ Three models testing the market sold an item for 0 units of an asset, and found 
 
 **Returns in an older index.** Its heights at first stayed without returns. A partition holds no record of a returned item, or of a closed table's stock, and a return's slot depends on the items before it, so the partition alone determines neither. The idle follower now executes those heights again, and records its progress in each partition: `older_history_gains_the_returns_of_each_block_that_the_node_can_execute`. That costs a second state in memory, and on an archive one replay of the chain, during which pages lack the returns that it has not reached. A pruning node has no state from which to execute the heights below its oldest snapshot, so those stay without returns.
 
-**Open.** A model testing that replay damaged one early block at every node. The replay waited for its repair without end, so the returns above an intact snapshot never appeared: `known_issue_lost_block_stops_the_replay_of_later_returns`. Skipping to that snapshot would lose the returns below it for good, even after a late repair, because the progress is one height. A fix must record ranges, and was not tried.
+**A lost block.** A model testing that replay damaged one early block at every node. The replay waited for its repair without end, so the returns above an intact snapshot never appeared. Skipping to that snapshot would lose the returns below it for good, even after a late repair, because the progress is one height. I had concluded that a fix must record ranges. It need not, since inserting a return twice is harmless: while the replay waits, a second one runs from the next stored state and records nothing. That costs a third state in memory until it ends, and is repeated at each start while the block is missing. The test is `older_history_gains_the_returns_above_a_lost_block_and_the_others_after_its_repair`.

@@ -2,6 +2,7 @@
 //!
 //! Its partitions hold no record of a returned item, so this executes the blocks that the node still has.
 
+use std::iter::successors;
 use std::time::{Duration, Instant};
 
 use dervanta_types::Height;
@@ -25,6 +26,47 @@ pub(super) struct ReturnReplay {
     /// The replay has added the returns above this height, up to its own.
     start_height: Height,
     retry_time: Option<Instant>,
+    /// Present while `replay` waits for the repair of a block.
+    later_replay: Option<LaterReplay>,
+}
+
+/// Adds the returns above the stored states that follow a missing block.
+///
+/// It records no progress, so that the heights below such a state gain their returns after a repair.
+struct LaterReplay {
+    /// `None` once no further state exists, or `last_height` is reached.
+    replay: Option<Box<dyn Replay>>,
+    /// Blocks above it are indexed with their returns.
+    last_height: Height,
+}
+
+impl LaterReplay {
+    /// Starts at the oldest stored state at or above `missing_height`.
+    fn start_after(index: &Index, missing_height: Height, last_height: Height) -> Self {
+        let find_older_height = |height: &Height| {
+            let older_height = index.chain.find_replay_height(Height(height.0.checked_sub(1)?));
+            older_height.filter(|older_height| older_height < height)
+        };
+        let replay = successors(find_older_height(&last_height), find_older_height)
+            .take_while(|&height| height >= missing_height)
+            .last()
+            .and_then(|height| index.chain.clone().start_replay(height))
+            .filter(|replay| replay.get_state().height >= missing_height);
+        Self { replay, last_height }
+    }
+
+    /// Executes one block, and returns whether it made progress.
+    fn advance_replay(&mut self, index: &Index, store: &HistoryStore) -> HistoryResult<bool> {
+        self.replay.take_if(|replay| replay.get_state().height >= self.last_height);
+        let Some(replay) = self.replay.as_deref_mut() else { return Ok(false) };
+        let height = replay.get_state().height.get_next();
+        match replay.execute_block() {
+            Ok(block) if height > store.get_base_height() => store.insert_returns(&block)?,
+            Ok(_) => {}
+            Err(_) => *self = Self::start_after(index, height, self.last_height),
+        }
+        Ok(true)
+    }
 }
 
 impl ReturnReplay {
@@ -41,7 +83,7 @@ impl ReturnReplay {
                 );
             }
         }
-        self.replay = None;
+        (self.replay, self.later_replay) = (None, None);
         Ok(false)
     }
 
@@ -87,11 +129,16 @@ impl ReturnReplay {
                 }
             }
             Ok(_) => {}
-            Err(BlockAbsence::AwaitingRepair) => return Ok(false),
+            Err(BlockAbsence::AwaitingRepair) => {
+                let missing_height = replay.get_state().height.get_next();
+                let start = || LaterReplay::start_after(index, missing_height, store.get_height());
+                return self.later_replay.get_or_insert_with(start).advance_replay(index, store);
+            }
             Err(BlockAbsence::Lost) => {
                 (self.replay, self.retry_time) = (None, Some(Instant::now() + RETRY_DELAY))
             }
         }
+        self.later_replay = None;
         Ok(true)
     }
 }

@@ -275,20 +275,24 @@ fn older_history_gains_the_returns_of_each_block_that_the_node_can_execute() {
     }
 }
 
-/// A snapshot of height 10 and all later blocks are intact.
 #[test]
-#[should_panic(expected = "timeout after")]
-fn known_issue_lost_block_stops_the_replay_of_later_returns() {
+fn older_history_gains_the_returns_above_a_lost_block_and_the_others_after_its_repair() {
     let (chain, directory) = (create_chain(0), TempDir::new().unwrap());
-    let last_return = list_returns(&Node::start(&chain, directory.path()), &chain)
-        .into_iter()
-        .find(|entry| entry.height > Height(10))
-        .unwrap();
+    let expected = list_returns(&Node::start(&chain, directory.path()), &chain);
+    // A snapshot of height 10 and all later blocks are intact.
+    let later_returns =
+        Vec::from_iter(expected.iter().filter(|entry| entry.height > Height(10)).cloned());
+    assert!((1..expected.len()).contains(&later_returns.len()));
     remove_returns(directory.path());
 
     chain.availability.lock().damaged_height = Some(Height(1));
     let node = Node::start(&chain, directory.path());
-    node.wait_until(|| list_returns(&node, &chain).contains(&last_return));
+    node.wait_until(|| list_returns(&node, &chain) == later_returns);
+    drop(node);
+
+    chain.availability.lock().damaged_height = None;
+    let node = Node::start(&chain, directory.path());
+    node.wait_until(|| list_returns(&node, &chain) == expected);
 }
 
 #[test]
