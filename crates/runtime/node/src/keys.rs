@@ -3,6 +3,7 @@
 //! The two are created together and live outside the data directory, so that restoring or deleting
 //! the data never makes a validator forget what it has signed.
 
+use std::fs::Metadata;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -27,6 +28,8 @@ const SUCCESSOR_FILE_NAME: &str = "has-successor";
 const IDENTITY_FILE_VERSION: u32 = 1;
 const CHAIN_FILE_VERSION: u32 = 1;
 const MAX_FILE_BYTES: u64 = 4096;
+/// `init` writes the safety log within this time after the key.
+const MAX_CREATION_SECONDS: i64 = 30;
 
 /// Reason that a key directory cannot be created or opened.
 #[derive(Debug, thiserror::Error)]
@@ -232,10 +235,7 @@ impl KeyDirectory {
 
     /// Returns whether `identity.key` may have been replaced since the last write of the safety log.
     pub(crate) fn is_identity_newer_than_log(&self) -> Result<bool, KeyError> {
-        let read_metadata =
-            |path: PathBuf| path.metadata().map_err(|cause| KeyError::Io { path, cause });
-        let key = read_metadata(self.directory.join(IDENTITY_FILE_NAME))?;
-        let log = read_metadata(self.get_safety_log_path())?;
+        let [key, log] = self.read_key_and_log_metadata()?;
         // A restore can preserve the modification time, and then shows only in the inode's times. A
         // recursive chown changes the inodes of both files, whereas a log's own rename follows its write.
         let has_only_key_changed = log.ctime() <= log.mtime() + 1
@@ -244,11 +244,23 @@ impl KeyDirectory {
         Ok(has_only_key_changed || content_time > log.modified().ok())
     }
 
-    /// Returns whether `identity.key` has a modification time from before the creation of its file.
+    /// Returns whether `identity.key` has a modification time from before the creation of its file, or
+    /// from long before that of the safety log. `init` leaves neither.
     pub(crate) fn is_identity_restored(&self) -> Result<bool, KeyError> {
-        let path = self.directory.join(IDENTITY_FILE_NAME);
-        let key = path.metadata().map_err(|cause| KeyError::Io { path, cause })?;
-        Ok(key.modified().ok().zip(key.created().ok()).is_some_and(|(write, birth)| write < birth))
+        let [key, log] = self.read_key_and_log_metadata()?;
+        Ok(key.mtime() + MAX_CREATION_SECONDS < log.mtime()
+            || key
+                .modified()
+                .ok()
+                .zip(key.created().ok())
+                .is_some_and(|(write, birth)| write < birth))
+    }
+
+    fn read_key_and_log_metadata(&self) -> Result<[Metadata; 2], KeyError> {
+        let read_metadata =
+            |path: PathBuf| path.metadata().map_err(|cause| KeyError::Io { path, cause });
+        let key = read_metadata(self.directory.join(IDENTITY_FILE_NAME))?;
+        Ok([key, read_metadata(self.get_safety_log_path())?])
     }
 
     /// Binds the safety log to this identity, unless it is another's. The caller has locked the

@@ -204,8 +204,19 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let key_directory = directory.path().join("new");
         KeyDirectory::create(&key_directory).unwrap();
-        let has_creation_times = key_directory.metadata().unwrap().created().is_ok();
-        assert_eq!(restore_identity_with_its_times(&key_directory), !has_creation_times);
+        assert!(!restore_identity_with_its_times(&key_directory));
+    }
+
+    /// A key that `mv` has put in place keeps every time, after a recursive `chown` also that of its inode.
+    #[test]
+    fn unused_log_without_an_owner_is_incomplete_for_a_much_older_identity() {
+        let directory = tempfile::tempdir().unwrap();
+        let key_directory = directory.path().join("new");
+        let log_path = KeyDirectory::create(&key_directory).unwrap().get_safety_log_path();
+        fs::remove_file(key_directory.join("safety-log-owner.json")).unwrap();
+        let log_time = read_time(&log_path) + std::time::Duration::from_secs(60);
+        fs::File::open(log_path).unwrap().set_modified(log_time).unwrap();
+        assert!(load_state(&key_directory).is_incomplete());
     }
 
     #[test]
