@@ -285,8 +285,8 @@ pub struct TicketPage {
     pub height: Height,
     /// Entries of the ticket list, from index `cursor`.
     pub purchases: Vec<Purchase>,
-    /// Cursor of the next page; `None` on the last.
-    pub next_cursor: Option<u32>,
+    /// Cursor of the next page; `None` on the last. It is below 2^53.
+    pub next_cursor: Option<u64>,
 }
 
 /// The proof in `GET /v1/draws/{index}/ticket-proof`.

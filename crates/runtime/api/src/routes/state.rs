@@ -9,6 +9,7 @@ use utoipa::IntoParams;
 use utoipa_axum::routes;
 
 use super::openapi::errors::{DrawErrors, RecordErrors, StateErrors, WinnerErrors};
+use super::views::apply_view_cursor;
 use super::{ApiRouter, ContextState, FreshnessOptions, JsonResult, check_count};
 use crate::context::Context;
 use crate::extract::{PathValue, QueryValue};
@@ -193,9 +194,9 @@ async fn get_draw(
 struct TicketPageOptions {
     /// Height of a history root that the client trusts. The list then includes uncertified blocks.
     root_height: Option<Height>,
-    /// Index of the first purchase.
-    #[serde(default)]
-    cursor: u32,
+    /// The `next_cursor` of the previous page, or the index of the first purchase. After an index,
+    /// `next_cursor` is an index too.
+    cursor: Option<u64>,
     /// Maximum number of purchases.
     #[param(minimum = 1, maximum = 10000, default = 10000)]
     limit: Option<usize>,
@@ -212,15 +213,21 @@ struct TicketPageOptions {
 async fn get_tickets(
     State(context): ContextState,
     PathValue(id): PathValue<DrawId>,
-    QueryValue(options): QueryValue<FreshnessOptions>,
+    QueryValue(mut options): QueryValue<FreshnessOptions>,
     QueryValue(TicketPageOptions { cursor, limit, root_height }): QueryValue<TicketPageOptions>,
 ) -> JsonResult<TicketPage> {
     let limit = limit.unwrap_or(MAX_PAGE_SIZE);
     check_count(&context, "limit", limit, MAX_PAGE_SIZE)?;
+    let first_index = apply_view_cursor(&context, cursor.unwrap_or_default(), &mut options)?;
     let page = context.read_current_state(options.into(), move |backend, access| {
-        backend.records.read_tickets(id, root_height, cursor, limit, access)
+        backend.records.read_tickets(id, root_height, first_index, limit, access)
     });
-    page.await.map(Json)
+    let mut page = page.await?;
+    if cursor == Some(first_index.into()) {
+        let end = u64::from(first_index) + page.purchases.len() as u64;
+        page.next_cursor = page.next_cursor.and(Some(end));
+    }
+    Ok(Json(page))
 }
 
 /// Returns a draw's winners, as soon as the deciding beacon is verified.

@@ -172,6 +172,21 @@ async fn get_dkg(
     read_entry(&context, read_dkgs, options, id).await.map(Json)
 }
 
+/// Returns the ID in `cursor`, and raises the `min_height` of `options` to the cursor's height.
+pub(super) fn apply_view_cursor(
+    context: &Context,
+    cursor: u64,
+    options: &mut FreshnessOptions,
+) -> HttpResult<u32> {
+    let (height, first_id) = decode_view_cursor(cursor).ok_or_else(|| {
+        let message = format!("cursor {cursor} does not belong to this list");
+        context.create_error(ErrorCode::InvalidRequest, message)
+    })?;
+    // A node below the previous page would omit the entries that it has not reached.
+    options.min_height = options.min_height.max(Some(height));
+    Ok(first_id)
+}
+
 async fn read_page<V: MembershipView>(
     context: &Context,
     reader: impl PageReader<V>,
@@ -180,12 +195,7 @@ async fn read_page<V: MembershipView>(
 ) -> HttpResult<ViewPage<V>> {
     let limit = limit.unwrap_or(MAX_VIEW_PAGE_SIZE);
     check_count(context, "limit", limit, MAX_VIEW_PAGE_SIZE)?;
-    let (height, first_id) = decode_view_cursor(cursor).ok_or_else(|| {
-        let message = format!("cursor {cursor} does not belong to this list");
-        context.create_error(ErrorCode::InvalidRequest, message)
-    })?;
-    // A node below the previous page would omit the entries that it has not reached.
-    options.min_height = options.min_height.max(Some(height));
+    let first_id = apply_view_cursor(context, cursor, &mut options)?;
     let read = move |backend: &Backend, _| reader(backend, first_id, limit);
     context.read_current_state(options.into(), read).await
 }

@@ -2,7 +2,9 @@
 
 use dervanta_api::{Access, ReadResult, TicketProofQuery};
 use dervanta_types::api::{ErrorCode, HistoryResponse, TicketPage, TicketProof};
-use dervanta_types::{DrawId, DrawRecord, Height, Purchase, TicketListFormat};
+use dervanta_types::{
+    DrawId, DrawRecord, Height, ProtocolVersion, Purchase, TicketListFormat, encode_view_cursor,
+};
 
 use super::ProofService;
 
@@ -17,17 +19,23 @@ impl ProofService {
     ) -> ReadResult<TicketPage> {
         let (state, _) = self.select_state(root_height)?;
         let (height, draw) = (state.tip.height, self.load_draw(&state, id, access)?);
+        let has_height =
+            ProtocolVersion::from_number(state.tip.version).has_heights_in_rank_cursors();
+        let encode_cursor = |index: u32| match has_height {
+            true => encode_view_cursor(height, index),
+            false => index.into(),
+        };
         let build_page = |purchases: &[Purchase]| {
             let start = purchases.len().min(cursor as usize);
             let end = purchases.len().min(start.saturating_add(limit));
-            let next_cursor = (end < purchases.len()).then_some(end as u32);
+            let next_cursor = (end < purchases.len()).then(|| encode_cursor(end as u32));
             TicketPage { height, purchases: purchases[start..end].to_vec(), next_cursor }
         };
         let Some(settlement_height) = draw.status.get_payout_height() else {
             let purchases =
                 state.ledger.get_purchase_page(id, cursor as usize, limit).unwrap_or_default();
-            let next_cursor =
-                Some(cursor + purchases.len() as u32).filter(|&end| end < draw.purchase_count);
+            let end = cursor + purchases.len() as u32;
+            let next_cursor = (end < draw.purchase_count).then(|| encode_cursor(end));
             return Ok(TicketPage { height, purchases, next_cursor });
         };
         let recent = state.recent.clone();

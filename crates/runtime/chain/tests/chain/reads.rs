@@ -143,10 +143,8 @@ async fn lagging_node_refuses_the_cursor_of_a_validator() {
     assert_eq!(next_page.entries[0].validator, ValidatorId(1));
 }
 
-/// The cursor is an index of 32 bits, which has no space for a height.
 #[tokio::test]
-#[should_panic(expected = "known issue: the second page is older than the first")]
-async fn known_issue_lagging_node_serves_the_cursor_of_a_ticket_list() {
+async fn lagging_node_refuses_the_cursor_of_a_ticket_list() {
     let (fixture, lagging_fixture) = (Fixture::new(), Fixture::new());
     let terms = DrawTerms {
         name: "draw".into(),
@@ -174,8 +172,11 @@ async fn known_issue_lagging_node_serves_the_cursor_of_a_ticket_list() {
     let result = send_request::<TicketPage>(request).await;
     assert!(
         !result.is_ok_and(|next_page| next_page.height < page.height),
-        "known issue: the second page is older than the first"
+        "the second page is older than the first"
     );
+    let next_page: TicketPage =
+        node.api.get_json(&format!("{path}&cursor={}", page.next_cursor.unwrap())).await;
+    assert_eq!((next_page.purchases[0].ticket_count, next_page.next_cursor), (2, None));
 }
 
 #[tokio::test]
@@ -241,7 +242,7 @@ async fn serves_winners_with_the_beacon_and_tickets_after_settlement() {
     node.chain.head.publish_beacon(Height(3), create_beacon(3)).unwrap();
     let early_beacon: BeaconResponse = node.api.get_json("/v1/beacons/3").await;
     let early_winners: WinnersResponse = node.api.get_json("/v1/draws/0/winners").await;
-    let first_page: TicketPage = node.api.get_json("/v1/draws/0/tickets?limit=2").await;
+    let first_page: TicketPage = node.api.get_json("/v1/draws/0/tickets?cursor=0&limit=2").await;
     assert_eq!((early_winners.beacon_height, early_winners.winners.len()), (Height(3), 3));
     assert_eq!((first_page.purchases.len(), first_page.next_cursor), (2, Some(2)));
 

@@ -85,8 +85,9 @@ impl Client {
         let mut pages = stream::iter((0..draw.purchase_count).step_by(MAX_PAGE_SIZE))
             .map(|cursor| async move {
                 let expected_count = MAX_PAGE_SIZE.min(total_count - cursor as usize);
+                let index = Some(cursor.into());
                 let fetch_page =
-                    || node.get_tickets_at(draw_id, root_height, cursor, expected_count, options);
+                    || node.get_tickets_at(draw_id, root_height, index, expected_count, options);
                 let page = match cursor {
                     0 => fetch_page().await?,
                     _ => self.endpoints.retry_page(fetch_page).await?,

@@ -124,15 +124,16 @@ impl NodeClient {
         self.get_record(draw.0, options).await
     }
 
-    /// `GET /v1/draws/{index}/tickets`
+    /// `GET /v1/draws/{index}/tickets`. `cursor` is 0, an index, or the previous `next_cursor`.
     pub async fn get_tickets(
         &self,
         draw: DrawId,
-        cursor: u32,
+        cursor: u64,
         limit: usize,
         options: ReadOptions,
     ) -> Result<TicketPage, NodeError> {
-        self.get_tickets_at(draw, None, cursor, limit, options).await
+        // Only a traversal that starts without a cursor gets cursors with a height.
+        self.get_tickets_at(draw, None, (cursor > 0).then_some(cursor), limit, options).await
     }
 
     /// `GET /v1/draws/{index}/tickets?root_height=H`
@@ -140,12 +141,13 @@ impl NodeClient {
         &self,
         draw: DrawId,
         root_height: Option<Height>,
-        cursor: u32,
+        cursor: Option<u64>,
         limit: usize,
         options: ReadOptions,
     ) -> Result<TicketPage, NodeError> {
         let root = root_height.map(|height| format!("&root_height={height}")).unwrap_or_default();
-        let query = format!("cursor={cursor}&limit={limit}&{}{root}", format_query(options));
+        let cursor = cursor.map(|cursor| format!("cursor={cursor}&")).unwrap_or_default();
+        let query = format!("{cursor}limit={limit}&{}{root}", format_query(options));
         self.get_json(&format!("/v1/draws/{draw}/tickets?{query}")).await
     }
 
