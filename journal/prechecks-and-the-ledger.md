@@ -28,6 +28,6 @@ A model testing the clients found these in a later round.
 | A play of fixed odds failed for a fee after the last edition had been won. | The precheck released the reservation, and minted nothing. | If the worst case exceeds a cap, it samples the pending plays. | `precheck_counts_what_the_pending_plays_of_fixed_odds_have_won` |
 | A draw or a table with a foreign item blamed the first item. | The explanation took the first named record. | It skips the records that cannot be the cause, also among accounts, assets and collections. | `precheck_blames_the_faulty_record_among_several` |
 
-Crediting the prizes exactly would need a list of pending plays by recipient, which no node serves. The wait costs up to one round for such a refusal, on any chain with plays. Rust's `predict_failure` does not wait. The pending plays of fixed odds that a transaction does not name are still missed, which can cost a fee near a cap.
+Crediting the prizes exactly would need a list of pending plays by recipient, which no node serves. The wait costs up to one round for such a refusal, on any chain with plays. Rust's `predict_failure` does not wait. The pending plays of [other tables](reserving-series.md#pending-plays-of-other-tables) count too.
 
 **A bug of that fix.** A model testing the fixes sent 40 plays a second that lacked funds, and the client's valid calls queued without bound. Each TypeScript call waited for the block inside its precheck, and held two of 128 permits. It now signs, releases them, and then joins one shared wait. A transaction that the prize makes valid has one round less of its validity. The test is in `pending-prizes.test.ts`. Rust's wait holds no permit.

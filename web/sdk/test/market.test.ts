@@ -534,6 +534,29 @@ test('a precheck right after a play counts its prizes, which the next block pays
   expect(await client.predictFailure(secondPlay)).toMatchObject({ code: 'supply_cap_exceeded' });
 });
 
+test.each(['edition', 'amount'] as const)(
+  'a precheck counts the %s that a pending play of another table has won',
+  async (type) => {
+    const cappedAsset = { type: 'create_asset', name: 'Rare', decimals: 0, supplyCap: 1n } as const;
+    const source = await createRecord(
+      seller,
+      type === 'edition' ? describeCollection(1) : cappedAsset,
+    );
+    const prize =
+      type === 'edition' ? { type, collection: source } : { type, asset: source, amount: 1n };
+    const createPlay = async () => {
+      const outcomes = [{ weight: 1, prize }];
+      const id = await createRecord(seller, { ...describeTable('fixed_odds'), outcomes });
+      return buildPlay(id, (await client.getPlayableTable(id)).value, buyer.account);
+    };
+    const [play, otherPlay] = await Promise.all([createPlay(), createPlay()]);
+    const transaction = await client.signOperation(buyer, otherPlay);
+    expect(await client.predictFailure(transaction)).toBeUndefined();
+    await applyOperation(buyer, play);
+    expect(await client.predictFailure(transaction)).toMatchObject({ code: 'supply_cap_exceeded' });
+  },
+);
+
 test('a play is refused once either of two tied items is won', async () => {
   expect(getProtocolVersion((await client.getState()).value.summary)).toBe(5);
   const ids = await Promise.all(

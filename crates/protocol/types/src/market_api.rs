@@ -33,15 +33,15 @@ pub struct MarketRecordProof<R> {
     pub record: Option<RecordProof<R>>,
 }
 
-/// Maximum length of [`ReservingSeries::tables`].
-pub const MAX_RESERVING_SERIES_COUNT: usize = 1_000;
+/// Maximum length of [`ReservingTables::tables`].
+pub const MAX_RESERVING_TABLE_COUNT: usize = 1_000;
 
-/// The series that reserve editions of a collection. No proof covers the list, but one covers each.
+/// The tables that reserve supply of a prize source. No proof covers the list, but one covers each.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ReservingSeries {
+pub struct ReservingTables {
     /// Height of the state that was read.
     pub height: Height,
-    /// The lowest 1,000 of their IDs, ascending.
+    /// At most 1,000 IDs: the fixed odds with pending plays, and then the series.
     pub tables: Vec<TableId>,
 }
 

@@ -348,12 +348,12 @@ pub trait MarketSource: Send + Sync {
     /// Reads a prize table.
     fn read_table(&self, id: TableId, read: RecordRead) -> MarketResult<PrizeTable>;
 
-    /// Lists the series that reserve editions of a collection.
-    fn read_reserving_series(
+    /// Lists the tables that reserve supply of `source`.
+    fn read_reserving_tables(
         &self,
-        id: CollectionId,
+        source: PrizeSource,
         access: Access,
-    ) -> ReadResult<ReservingSeries>;
+    ) -> ReadResult<ReservingTables>;
 
     /// Reads an offer.
     fn read_offer(&self, id: OfferId, read: RecordRead) -> MarketResult<Offer>;

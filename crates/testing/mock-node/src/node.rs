@@ -149,7 +149,14 @@ pub async fn start_node(chain: &SharedChain, fault: Fault) -> String {
         .route("/v1/receipts", post(get_receipts))
         .route("/v1/receipts/{id}", get(get_receipt))
         .route("/v1/accounts/{index}/grants", get(list_grants))
-        .route("/v1/collections/{index}/series", get(list_reserving_series))
+        .route(
+            "/v1/collections/{index}/reservations",
+            get(|node, Path(id)| list_reserving_tables(node, PrizeSource::Collection(id))),
+        )
+        .route(
+            "/v1/assets/{index}/reservations",
+            get(|node, Path(id)| list_reserving_tables(node, PrizeSource::Asset(id))),
+        )
         .layer(from_fn_with_state(node.clone(), inject_transport_fault))
         .route("/v1/genesis", get(get_genesis))
         .with_state(node);
@@ -487,13 +494,13 @@ async fn list_grants(
     Ok(Json(ListPage { height, first_height: None, entries: entries.collect(), next_cursor: None }))
 }
 
-async fn list_reserving_series(
+async fn list_reserving_tables(
     State(node): State<Node>,
-    Path(id): Path<CollectionId>,
-) -> Json<market_api::ReservingSeries> {
+    source: PrizeSource,
+) -> Json<market_api::ReservingTables> {
     let ledger = &node.chain.lock().ledger;
-    let (height, tables) = (ledger.get_height(), ledger.iter_reserving_series(id).collect());
-    Json(market_api::ReservingSeries { height, tables })
+    let (height, tables) = (ledger.get_height(), ledger.iter_reserving_tables(source).collect());
+    Json(market_api::ReservingTables { height, tables })
 }
 
 async fn get_account(

@@ -9,9 +9,9 @@ import { isReference, listIds } from '../transaction/references.js';
 import type { RecordByKind, Records } from '../transaction/simulated-state.js';
 import { Simulation } from '../transaction/simulation.js';
 import { discountExpiredGrants } from './grant-limit.js';
-import { mintPendingPrizes } from './pending-prizes.js';
+import { hasPendingPlays, mintPendingPrizes } from './pending-prizes.js';
 import type { Reader } from './reader.js';
-import { fetchReservedCount } from './reservations.js';
+import { countReservedItems, fetchReservingTables } from './reservations.js';
 
 type Kind = keyof RecordByKind;
 type RecordId = { kind: Kind; id: number };
@@ -59,25 +59,29 @@ export async function fetchSimulatedRecords(
 ): Promise<Records> {
   const records = await fetchRecords(reader, description, options);
   await discountExpiredGrants(reader, description.steps, records, options);
-  const trial = new Simulation(
-    description,
-    structuredClone(records),
-    await reader.getRecentContext(options),
-  );
+  const context = await reader.getRecentContext(options);
+  const trial = new Simulation(description, structuredClone(records), context);
   trial.findFailure();
   const keys = trial.records.holdings.filter(({ account, asset }) => account >= 0 && asset >= 0);
   const fetchHolding = async ({ account, asset }: HoldingKey) => {
     const { record } = await reader.findRecord(defineHoldingTable(asset), account, options);
     return { account, asset, balance: record?.balance ?? null };
   };
-  const fetchReservation = async (id: number) =>
-    records.reservedCounts.set(id, await fetchReservedCount(reader, id, options));
-  const sources = [...records.collection.keys()].filter((id) => trial.sourceCollections.has(id));
-  [records.holdings] = await Promise.all([
+  const fetchReservations = async (kind: 'asset' | 'collection', id: number) => {
+    if (!records[kind].has(id)) return [];
+    const tables = await fetchReservingTables(reader, { kind, id }, options);
+    if (kind === 'collection') records.reservedCounts.set(id, countReservedItems(tables, id));
+    return tables;
+  };
+  const assets = hasPendingPlays(context) ? [...trial.cappedSourceAssets] : [];
+  const [holdings, ...tableLists] = await Promise.all([
     Promise.all(keys.map(fetchHolding)),
-    Promise.all(sources.map(fetchReservation)),
+    ...[...trial.sourceCollections].map((id) => fetchReservations('collection', id)),
+    ...assets.map((id) => fetchReservations('asset', id)),
   ]);
-  await mintPendingPrizes(reader, description, records, options);
+  records.holdings = holdings;
+  const tables = new Map([...records.table, ...tableLists.flat()]);
+  await mintPendingPrizes(reader, description, records, tables, options);
   return records;
 }
 

@@ -1,6 +1,6 @@
 /** The prizes of pending plays, which the next block pays before its transactions. */
 
-import type { TablePrize } from '../schema/market.js';
+import type { PrizeTable, TablePrize } from '../schema/market.js';
 import { findRoot, MARKET_TABLES, PENDING_PLAY_TREE } from '../schema/market-proofs.js';
 import { type CallOptions, waitUntil } from '../timing.js';
 import type { BodyDescription } from '../transaction/group.js';
@@ -20,6 +20,11 @@ const SHORTAGE_CODES = [
 const BLOCK_DELAY_COUNT = 4;
 const POLL_INTERVAL_MS = 100;
 
+/** Returns whether the next block settles a play. */
+export function hasPendingPlays(state: Parameters<typeof findRoot>[0]): boolean {
+  return Boolean(findRoot(state, PENDING_PLAY_TREE)?.leafCount);
+}
+
 /** Returns whether the prizes of a block after `failure.height` could remove `failure`. No read lists plays by recipient. */
 export async function canPrizeRemoveFailure(
   reader: Reader,
@@ -28,9 +33,7 @@ export async function canPrizeRemoveFailure(
 ): Promise<boolean> {
   if (!SHORTAGE_CODES.includes(failure.code)) return false;
   const context = await reader.getRecentContext(options);
-  return (
-    context.height > failure.height || Boolean(findRoot(context, PENDING_PLAY_TREE)?.leafCount)
-  );
+  return context.height > failure.height || hasPendingPlays(context);
 }
 
 /** Waits until the client has verified a block after `height`, or until that block is late. */
@@ -47,14 +50,15 @@ export async function waitForNextBlock(
   }
 }
 
-/** Adds the prizes of the pending plays of fixed odds to their sources in `records`, if a cap is near. */
+/** Adds the prizes of the pending plays of fixed odds among `provenTables` to their sources in `records`, if a cap is near. */
 export async function mintPendingPrizes(
   reader: Reader,
   description: BodyDescription,
   records: Records,
+  provenTables: Map<number, PrizeTable>,
   options: CallOptions,
 ): Promise<void> {
-  const tables = [...records.table].filter(
+  const tables = [...provenTables].filter(
     ([, { terms, pendingCount }]) => terms.kind === 'fixed_odds' && pendingCount > 0,
   );
   if (tables.length === 0) return;

@@ -85,6 +85,8 @@ export class SimulatedState {
   readonly unboundCredits: (HoldingKey & { amount: bigint })[] = [];
   /** The collections whose remaining supply a step needs. */
   readonly sourceCollections = new Set<number>();
+  /** The assets with a cap of which a step has minted or reserved supply. */
+  readonly cappedSourceAssets = new Set<number>();
   readonly royaltyGuard = new RoyaltyGuard();
   /** The size of the records so far whose creation depends on the state. */
   meteredBytes = 0;
@@ -237,6 +239,8 @@ export class SimulatedState {
         `account ${issuer} is not the issuer of ${kind} ${id}`,
       );
     if (kind === 'collection' && unitCount > 0n) this.sourceCollections.add(id);
+    if (kind === 'asset' && unitCount > 0n && record.terms.supplyCap !== null)
+      this.cappedSourceAssets.add(id);
     const reservedCount = kind === 'collection' ? (this.records.reservedCounts.get(id) ?? 0) : 0;
     const remainingCount = this.#reservations
       .filter((entry) => entry.kind === kind && entry.id === id)

@@ -1,5 +1,6 @@
 //! Reads and proofs of the market's records. Each proof verifies against [`Ledger::list_roots`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dervanta_types::*;
@@ -87,6 +88,24 @@ impl Ledger {
         let mut last_id = None;
         (self.market.indices.edition_outcomes.range(bounds))
             .filter_map(move |&(_, id, _)| (last_id.replace(id) != Some(id)).then_some(id))
+    }
+
+    /// Returns the tables that reserve supply of `source`: those of fixed odds with pending plays, and
+    /// then the series.
+    pub fn iter_reserving_tables(&self, source: PrizeSource) -> impl Iterator<Item = TableId> {
+        let plays = (self.get_reserved_supply(source) > 0).then(|| self.iter_pending_plays());
+        let played_ids = BTreeSet::from_iter(plays.into_iter().flatten().map(|play| play.table));
+        let is_reserving = move |id: &TableId| {
+            self.market.tables.get_record(id.0).is_some_and(|table| {
+                table.terms.kind == TableKind::FixedOdds
+                    && table.terms.list_sources().iter().any(|entry| entry.0 == source)
+            })
+        };
+        let series = match source {
+            PrizeSource::Collection(id) => Some(self.iter_reserving_series(id)),
+            PrizeSource::Asset(_) => None,
+        };
+        played_ids.into_iter().filter(is_reserving).chain(series.into_iter().flatten())
     }
 
     /// Returns the prize table `id`, if it exists.

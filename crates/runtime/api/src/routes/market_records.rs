@@ -1,7 +1,7 @@
 //! The routes that read the market's records. Each proves an absence too.
 
 use axum::extract::State;
-use dervanta_types::market_api::{MarketRecordResponse, ReservingSeries};
+use dervanta_types::market_api::{MarketRecordResponse, ReservingTables};
 use dervanta_types::*;
 use utoipa_axum::routes;
 
@@ -19,7 +19,8 @@ pub(super) fn build_market_record_router() -> ApiRouter {
         .routes(routes!(get_asset))
         .routes(routes!(get_holding))
         .routes(routes!(get_prize_table))
-        .routes(routes!(list_reserving_series))
+        .routes(routes!(list_collection_reservations))
+        .routes(routes!(list_asset_reservations))
         .routes(routes!(get_offer))
         .routes(routes!(get_grant))
         .routes(routes!(get_grant_status))
@@ -83,20 +84,41 @@ async fn get_prize_table(
     read_market_record(request, move |market, read| market.read_table(id, read)).await
 }
 
-/// Lists the series that reserve editions of a collection. Their `remaining_counts` are not mintable.
+/// Lists the tables that reserve editions of a collection, for a series or for pending plays.
 #[utoipa::path(
     get,
-    path = "/v1/collections/{index}/series",
+    path = "/v1/collections/{index}/reservations",
     tag = "state",
     params(("index" = CollectionId, Path), FreshnessOptions),
-    responses((status = 200, body = ReservingSeries), StateErrors)
+    responses((status = 200, body = ReservingTables), StateErrors)
 )]
-async fn list_reserving_series(
+async fn list_collection_reservations(
     State(context): ContextState,
     QueryValue(options): QueryValue<FreshnessOptions>,
     PathValue(id): PathValue<CollectionId>,
-) -> JsonResult<ReservingSeries> {
-    let read = move |backend: &Backend, access| backend.market.read_reserving_series(id, access);
+) -> JsonResult<ReservingTables> {
+    let source = PrizeSource::Collection(id);
+    let read =
+        move |backend: &Backend, access| backend.market.read_reserving_tables(source, access);
+    read_record(&context, options, false, read).await
+}
+
+/// Lists the tables whose pending plays reserve supply of an asset.
+#[utoipa::path(
+    get,
+    path = "/v1/assets/{index}/reservations",
+    tag = "state",
+    params(("index" = AssetId, Path), FreshnessOptions),
+    responses((status = 200, body = ReservingTables), StateErrors)
+)]
+async fn list_asset_reservations(
+    State(context): ContextState,
+    QueryValue(options): QueryValue<FreshnessOptions>,
+    PathValue(id): PathValue<AssetId>,
+) -> JsonResult<ReservingTables> {
+    let source = PrizeSource::Asset(id);
+    let read =
+        move |backend: &Backend, access| backend.market.read_reserving_tables(source, access);
     read_record(&context, options, false, read).await
 }
 

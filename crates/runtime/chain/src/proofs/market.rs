@@ -25,14 +25,14 @@ impl MarketSource for ProofService {
         self.read_optional_record(id, read, Ledger::get_table, Ledger::prove_table)
     }
 
-    fn read_reserving_series(
+    fn read_reserving_tables(
         &self,
-        id: CollectionId,
+        source: PrizeSource,
         access: Access,
-    ) -> ReadResult<ReservingSeries> {
+    ) -> ReadResult<ReservingTables> {
         let state = self.read_loaded_state(access)?;
-        let tables = state.ledger.iter_reserving_series(id).take(MAX_RESERVING_SERIES_COUNT);
-        Ok(ReservingSeries { height: state.tip.height, tables: tables.collect() })
+        let tables = state.ledger.iter_reserving_tables(source).take(MAX_RESERVING_TABLE_COUNT);
+        Ok(ReservingTables { height: state.tip.height, tables: tables.collect() })
     }
 
     fn read_offer(&self, id: OfferId, read: RecordRead) -> MarketResult<Offer> {

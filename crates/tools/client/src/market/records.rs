@@ -85,16 +85,19 @@ impl Client {
         Ok(record.await?.map_value(Option::unwrap_or_default))
     }
 
-    /// Returns the unverified IDs of the series that reserve editions of `collection`.
-    pub(crate) async fn list_reserving_series(
+    /// Returns the unverified IDs of the tables that reserve supply of `source`.
+    pub(crate) async fn list_reserving_tables(
         &self,
-        collection: CollectionId,
+        source: PrizeSource,
     ) -> Result<Vec<TableId>, ClientError> {
         let read = self.endpoints.read_with_failover(|node| async move {
             let query = format_query(self.get_read_options());
-            let path = format!("/v1/collections/{collection}/series?{query}");
-            let response: ReservingSeries = node.get_bounded_json(&path, MAX_RECORD_BYTES).await?;
-            Ok(response.tables.into_iter().take(MAX_RESERVING_SERIES_COUNT).collect())
+            let path = match source {
+                PrizeSource::Asset(id) => format!("/v1/assets/{id}/reservations?{query}"),
+                PrizeSource::Collection(id) => format!("/v1/collections/{id}/reservations?{query}"),
+            };
+            let response: ReservingTables = node.get_bounded_json(&path, MAX_RECORD_BYTES).await?;
+            Ok(response.tables.into_iter().take(MAX_RESERVING_TABLE_COUNT).collect())
         });
         read.await
     }

@@ -62,7 +62,7 @@ impl Client {
     }
 
     /// Performs [`Self::get_named_records`], with the stock that each series has in the next block,
-    /// with the series that reserve editions which `body` mints, and without replaceable grants.
+    /// with the tables that reserve supply which `body` mints, and without replaceable grants.
     async fn read_reserved_records(&self, body: &TransactionBody) -> Result<Records, ClientError> {
         let mut records = self.get_named_records(body).await?;
         self.discount_expired_grants(body, &mut records).await;
@@ -75,37 +75,43 @@ impl Client {
                 *table = self.get_playable_table(request.table).await?.value;
             }
         }
-        let collections = list_minted_collections(body, &records);
-        if collections.is_empty() {
+        let state = self.highest_state.lock().expect("the reads have verified a state");
+        let roots = state.get_summary().get_roots();
+        let has_pending_plays = RootKind::PENDING_PLAYS.find_root(roots).leaf_count > 0;
+        let mut sources = list_minted_sources(body, &records);
+        sources.retain(|source| has_pending_plays || matches!(source, PrizeSource::Collection(_)));
+        if sources.is_empty() {
             return Ok(records);
         }
-        let is_reserving = |terms: &TableTerms| {
-            terms.kind == TableKind::Series
-                && iter_collections(terms).any(|id| collections.contains(&id))
+        let may_reserve = |terms: &TableTerms| {
+            (has_pending_plays || terms.kind == TableKind::Series)
+                && iter_minted_sources(terms).any(|source| sources.contains(&source))
         };
-        let mut ids = self.find_tables(&collections, is_reserving).await;
+        let table_count = MarketTotals::from_roots(roots).table_count;
+        let mut ids = self.find_tables(table_count, &sources, may_reserve).await;
         ids.retain(|id| !records.market.tables.contains_key(id));
         let ids = ids.into_iter().map(RecordId::Table).collect();
-        // A reservation only falls after its table's creation, and each table is proven after its
-        // collection. The sum is thus a lower bound, which refuses no valid transaction.
+        // Each table is proven after its sources, which thus include none of what it reserves. The sum
+        // is a lower bound, which refuses no valid transaction.
         let tables = self.load_records(ids, Records::default()).await?.market.tables.into_iter();
-        records.market.tables.extend(
-            tables.filter(|(_, table)| {
-                table.status == TableStatus::Open && is_reserving(&table.terms)
-            }),
-        );
+        records.market.tables.extend(tables.filter(|(_, table)| {
+            may_reserve(&table.terms)
+                && match table.terms.kind {
+                    TableKind::Series => table.status == TableStatus::Open,
+                    TableKind::FixedOdds => table.pending_count > 0,
+                }
+        }));
         Ok(records)
     }
 
-    /// Returns the unverified IDs of the series that may reserve editions of `collections`, which
+    /// Returns the unverified IDs of the tables that may reserve supply of `sources`, which
     /// `is_relevant` tells from their terms. On a chain with many tables, a faulty node can omit some.
     async fn find_tables(
         &self,
-        collections: &BTreeSet<CollectionId>,
+        table_count: u64,
+        sources: &BTreeSet<PrizeSource>,
         is_relevant: impl Fn(&TableTerms) -> bool,
     ) -> Vec<TableId> {
-        let state = self.highest_state.lock().expect("the reads have verified a state");
-        let table_count = MarketTotals::from_roots(state.get_summary().get_roots()).table_count;
         if table_count <= MAX_SCANNED_TABLE_COUNT {
             let known_tables = self.known_tables.lock();
             let ids = (0..table_count).map(TableId);
@@ -114,40 +120,50 @@ impl Client {
                 .collect();
         }
         let mut ids = Vec::new();
-        for &collection in collections {
-            ids.extend(self.list_reserving_series(collection).await.unwrap_or_default());
+        for &source in sources {
+            ids.extend(self.list_reserving_tables(source).await.unwrap_or_default());
         }
         ids
     }
 }
 
-fn iter_collections(terms: &TableTerms) -> impl Iterator<Item = CollectionId> {
-    terms.outcomes.iter().filter_map(|outcome| match outcome.prize {
-        TablePrize::Edition(id) => Some(id),
-        _ => None,
+/// Returns the sources from which a table mints. A series holds its amounts in escrow instead.
+fn iter_minted_sources(terms: &TableTerms) -> impl Iterator<Item = PrizeSource> {
+    terms.list_sources().into_iter().map(|(source, _)| source).filter(|source| {
+        terms.kind == TableKind::FixedOdds || matches!(source, PrizeSource::Collection(_))
     })
 }
 
-/// Returns the collections in `records` of which `body` mints or reserves editions, and whose cap
+/// Returns the sources in `records` of which `body` mints or reserves supply, and whose cap
 /// reservations can exhaust.
-fn list_minted_collections(body: &TransactionBody, records: &Records) -> BTreeSet<CollectionId> {
-    let mut ids = BTreeSet::new();
+fn list_minted_sources(body: &TransactionBody, records: &Records) -> BTreeSet<PrizeSource> {
+    let mut sources = BTreeSet::new();
     for operation in body.iter_operations() {
         match (operation, operation.get_market_operation()) {
-            (&Operation::MintEditions { collection, .. }, _) => _ = ids.insert(collection),
-            (_, Some(MarketOperation::CreateTable(terms))) => ids.extend(iter_collections(terms)),
+            (&Operation::MintEditions { collection, .. }, _) => {
+                sources.insert(PrizeSource::Collection(collection));
+            }
+            (_, Some(&MarketOperation::MintAsset { asset, .. })) => {
+                sources.insert(PrizeSource::Asset(asset));
+            }
+            (_, Some(MarketOperation::CreateTable(terms))) => {
+                sources.extend(iter_minted_sources(terms));
+            }
             (_, Some(MarketOperation::Play(request))) => {
                 let terms = records.market.tables.get(&request.table).map(|table| &*table.terms);
                 let terms = terms.filter(|terms| terms.kind == TableKind::FixedOdds);
-                ids.extend(terms.into_iter().flat_map(iter_collections));
+                sources.extend(terms.into_iter().flat_map(iter_minted_sources));
             }
             _ => {}
         }
     }
-    ids.retain(|id| {
-        records.collections.get(id).is_some_and(|collection| {
+    sources.retain(|source| match source {
+        PrizeSource::Asset(id) => {
+            records.market.assets.get(id).is_some_and(|asset| asset.terms.supply_cap.is_some())
+        }
+        PrizeSource::Collection(id) => records.collections.get(id).is_some_and(|collection| {
             collection.terms.supply_cap - collection.minted_count < MAX_RESERVED_COUNT
-        })
+        }),
     });
-    ids
+    sources
 }

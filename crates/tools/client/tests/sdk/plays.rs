@@ -164,6 +164,34 @@ async fn precheck_counts_what_the_pending_plays_of_fixed_odds_have_won() {
 }
 
 #[tokio::test]
+async fn precheck_counts_the_pending_plays_of_a_table_that_the_transaction_does_not_name() {
+    for (prize, other_count) in
+        [EDITION, build_amount_prize(1, 1)].into_iter().flat_map(|prize| [(prize, 1), (prize, 64)])
+    {
+        for weights in [[1 << 31, 1], [1, 1 << 31]] {
+            let chain = create_chain(600_000);
+            let client = connect_client(&chain, &[Fault::Honest]).await;
+            let outcomes = [(weights[0], prize), (weights[1], TablePrize::Nothing)];
+            let table = build_table(TableKind::FixedOdds, (0, 1), &outcomes);
+            let operations = [build_asset(Some(1)), build_royalty_collection(1, 0)].into_iter();
+            let tables = std::iter::repeat_n(table, 1 + other_count);
+            for operation in operations.chain(tables).chain([build_play(0, 1, (0, 1), 1)]) {
+                execute_operation(&chain, &client, operation).await;
+            }
+            chain.lock().produce_beacon();
+            let play = build_play(1, 1, (0, 1), 1);
+            let body = client.sign_operation(&create_signer(1), play.clone()).await.unwrap().body;
+            let prediction =
+                client.predict_failure(&body).await.unwrap().map(|cause| cause.failure);
+            let expected = (weights[0] > 1).then_some(Failure::SupplyCapExceeded);
+            assert_eq!(prediction, expected, "prize={prize:?}, other_count={other_count}");
+            let receipt = execute_operation(&chain, &client, play).await.1;
+            assert_eq!(get_failure(receipt.outcome), expected);
+        }
+    }
+}
+
+#[tokio::test]
 async fn precheck_refuses_no_payment_with_the_prize_of_a_pending_play() {
     let chain = create_chain(600_000);
     let client = connect_client(&chain, &[Fault::Honest]).await;
