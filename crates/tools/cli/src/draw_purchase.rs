@@ -89,22 +89,21 @@ impl PurchaseArguments {
             self.tickets.read_offer(&client),
             self.transaction.select_sender(options, &client)
         )?;
-        if let Err(error) = client.check_draw_on_sale(id, &draw).await {
-            // An earlier run of this command may have bought the last tickets.
-            self.transaction.check_number(options, &client, sender).await?;
-            return report_precheck(options, Err(error));
-        }
-        let unit = client.get_asset_unit(draw.get_asset()).await?;
-        self.confirm_offer(options, &client, &draw, (&unit, cost)).await?;
-
         let (asset, total) = match &self.total {
             Some(total) => (self.asset, total.resolve_amount(&client, self.asset).await?),
-            None => (unit.id, cost),
+            None => (draw.get_asset(), cost),
         };
         let operation = match asset {
             AssetId::COIN => Operation::BuyTicketsWithTotal { draw: id, ticket_count, total },
             _ => MarketOperation::BuyTickets { draw: id, ticket_count, asset, total }.into(),
         };
+        if let Err(error) = client.check_draw_on_sale(id, &draw).await {
+            self.transaction.check_earlier_run(options, &client, sender, operation).await?;
+            return report_precheck(options, Err(error));
+        }
+        let unit = client.get_asset_unit(draw.get_asset()).await?;
+        self.confirm_offer(options, &client, &draw, (&unit, cost)).await?;
+
         let builder =
             TransactionBuilder::new(sender, operation).with_close_time(draw.terms.close_time_ms);
         let builder = draw

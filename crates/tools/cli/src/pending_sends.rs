@@ -30,7 +30,7 @@ pub struct UnreportedSend {
     pub height: Option<Height>,
 }
 
-/// Stores `transaction` if a repetition would have a second effect. The result holds the lock.
+/// Stores `transaction` if it pays or creates something. The result holds the lock.
 pub fn store_pending_send(
     options: &GlobalOptions,
     chain_id: &ChainId,
@@ -137,16 +137,16 @@ fn list_files(
     entries.map(|entry| entry.path()).collect()
 }
 
-/// Returns the start of the names of all files with the request of `body`, or `None` if the ledger
-/// applies that request only once anyway.
+/// Returns the start of the names of all files with the request of `body`, or `None` if it has a
+/// channel number, or neither pays nor creates anything.
 fn format_prefix(body: &TransactionBody) -> Option<String> {
     // A repeated command states the same channel number, but reads every version again.
     let has_number = (body.get_preconditions().iter())
         .any(|precondition| matches!(precondition, Precondition::Channel { .. }));
-    // A group can return the item that it sells, and then pays its price each time.
-    let has_repeatable_sale =
-        !body.get_group_operations().is_empty() && body.iter_operations().any(is_sale);
-    if has_number || !(has_repeatable_sale || body.iter_operations().any(is_cumulative)) {
+    // A repeated sale would be refused, although the first has paid, or pay again if the item returns.
+    if has_number
+        || !body.iter_operations().any(|operation| is_sale(operation) || is_cumulative(operation))
+    {
         return None;
     }
     let mut body = body.clone();
@@ -166,7 +166,11 @@ fn clear_derived_fields(operation: &mut Operation) {
         Operation::CreateDraw(terms) | Operation::CreateDrawWithRules { terms, .. } => {
             terms.close_time_ms = 0;
         }
-        Operation::Market(operation) => match &mut **operation {
+        Operation::Market(market_operation) => match &mut **market_operation {
+            // The item's listing selects between the two forms.
+            &mut MarketOperation::BuyItem { item, asset: AssetId::COIN, price } => {
+                *operation = Operation::BuyItem { item, price };
+            }
             MarketOperation::ListItem { listing, .. } => listing.expiry_time_ms = None,
             MarketOperation::CreateOffer(terms) => terms.expiry_time_ms = 0,
             MarketOperation::CreateGrant { terms, version } => {

@@ -10,6 +10,7 @@ use dervanta_client::{
 };
 use dervanta_types::{
     AccountId, Amount, ChainId, Cosigner, Failure, GrantId, Operation, ScopedKey, Transaction,
+    TransactionBody, TransactionExtension,
 };
 use tokio::sync::OnceCell;
 
@@ -109,8 +110,25 @@ impl TransactionOptions {
         Ok(sender)
     }
 
+    /// Fails if an earlier run of this command has sent `operation`. Call it before a refusal that the
+    /// effect of that run could explain, such as that of a sold-out draw.
+    pub async fn check_earlier_run(
+        &self,
+        options: &GlobalOptions,
+        client: &Client,
+        sender: AccountId,
+        operation: Operation,
+    ) -> Result<()> {
+        self.check_number(options, client, sender).await?;
+        let extensions = Vec::from_iter(self.memo.clone().map(TransactionExtension::Memo));
+        // The other fields are no part of a request.
+        let (expiry, salt, max_fee) = Default::default();
+        let body = TransactionBody { sender, expiry, salt, max_fee, operation, extensions };
+        check_repetition(options, client, &body).await
+    }
+
     /// Fails if `sender` has applied --number.
-    pub async fn check_number(
+    async fn check_number(
         &self,
         options: &GlobalOptions,
         client: &Client,

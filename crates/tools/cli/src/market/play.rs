@@ -1,6 +1,6 @@
 //! The `prize-table play` command.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use dervanta_client::{
     Client, TransactionBuilder, Verified, compute_table_odds, create_play_request,
     list_tied_prizes, require_top_prizes,
@@ -50,17 +50,21 @@ impl PlayArguments {
         let recipient = options.resolve_optional_account(self.recipient)?.unwrap_or(player);
         let mut request = create_play_request(id, &table.value, count, recipient);
         request.min_stock = require_top_prizes(&table.value, client.get_quote().await?.version);
+        let (price_asset, price) = (request.asset, request.total);
+        if let Some(total) = &self.total {
+            (request.asset, request.total) = (asset, total.resolve_amount(&client, asset).await?);
+        }
         if let Some(count) = self.min_top_prize_count {
-            ensure!(
-                count == 0 || request.min_stock.is_some(),
-                "--min-top-prizes is {count}, but table {id} has no stock of prizes"
-            );
+            if count > 0 && request.min_stock.is_none() {
+                let operation = MarketOperation::Play(request).into();
+                transaction.check_earlier_run(options, &client, player, operation).await?;
+                bail!("--min-top-prizes is {count}, but table {id} has no stock of prizes");
+            }
             request.min_stock =
                 request.min_stock.map(|stock| MinStock { count, ..stock }).filter(|_| count > 0);
         }
-        let unit = client.get_asset_unit(request.asset).await?;
-        let (cost, noun) =
-            (unit.describe_amount(request.total), if count == 1 { "play" } else { "plays" });
+        let unit = client.get_asset_unit(price_asset).await?;
+        let (cost, noun) = (unit.describe_amount(price), if count == 1 { "play" } else { "plays" });
         let offer = format!("{cost} for {count} {noun} of table {id} ({})", table.value.terms.name);
         if !options.json {
             print_note(format!("Total: {offer}"));
@@ -68,12 +72,8 @@ impl PlayArguments {
                 print_protection(&client, &table, stock).await?;
             }
         }
-        match self.total {
-            Some(total) => {
-                (request.asset, request.total) =
-                    (asset, total.resolve_amount(&client, asset).await?)
-            }
-            None => confirm_payment(options, &client, (&unit, request.total), &offer)?,
+        if self.total.is_none() {
+            confirm_payment(options, &client, (&unit, price), &offer)?;
         }
         let builder = TransactionBuilder::new(player, MarketOperation::Play(request).into());
         transaction.execute_builder(options, &client, builder).await

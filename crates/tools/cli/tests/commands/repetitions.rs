@@ -81,6 +81,37 @@ fn repeated_group_with_an_item_version_pays_once() {
 }
 
 #[test]
+fn repeated_purchase_names_its_first_transaction_although_that_has_ended_the_sale() {
+    let fixture = Fixture::new();
+    fixture.save_wallet(2);
+    let outcomes = json!([{ "weight": 1, "prize": { "amount": { "asset": 0, "amount": "5" } } }]);
+    let terms =
+        json!({ "name": "box", "kind": "series", "asset": 0, "price": "1", "outcomes": outcomes });
+    let steps = json!([{ "operation": { "market": { "create_table": terms } } }]);
+    fixture.write_file("steps.json", &steps.to_string());
+    for command in [
+        "transaction group steps.json",
+        "draw create raffle --ticket-price 1 --ticket-cap 3 --duration 1h --prize coins:5",
+        "item mint pearl --wallet 2.json",
+        "item list 0 --price 10 --wallet 2.json",
+    ] {
+        fixture.run_command(command, 0);
+    }
+    let endpoint = fixture.start_node(Fault::DropPending);
+    for purchase in
+        ["draw buy 0 --tickets 3", "item buy 0 --price 10", "prize-table play 0 --min-top-prizes 1"]
+    {
+        let command = format!("{purchase} --memo first --valid-for 1h");
+        let first =
+            fixture.run_json(&format!("{command} --timeout 100ms --endpoint {endpoint}"), 4);
+        let bytes = hex::decode(first["transaction"].as_str().unwrap()).unwrap();
+        fixture.chain.lock().produce_block(&[Transaction::from_bytes(&bytes).unwrap()]);
+        fixture.chain.lock().produce_block(&[]);
+        fixture.assert_error(&command, 1, first["id"].as_str().unwrap());
+    }
+}
+
+#[test]
 fn expired_payment_blocks_no_repetition() {
     let fixture = Fixture::with_chain(mock::create_chain(5000));
     let expiry = Height(lose_payment(&fixture, "--valid-for 10s")["expiry"].as_u64().unwrap());
