@@ -1,4 +1,4 @@
-import { afterAll, beforeAll, describe, expect, test } from 'vitest';
+import { afterAll, assert, beforeAll, describe, expect, test } from 'vitest';
 import {
   buildPlay,
   type Client,
@@ -183,6 +183,23 @@ test('a list is compared with the numbers that a replaced chain has applied', as
     undefined,
     'applied',
   ]);
+});
+
+test('a payment of a scoped key on the new chain expires without its chain ID', async () => {
+  const wallet = Wallet.generate();
+  const result = await current.executeOperation(seller, {
+    type: 'create_grant',
+    publicKey: wallet.publicKey,
+    expiryTimeMs: 2 ** 52,
+    permissions: ['transfer'],
+    budgets: [{ kind: { type: 'spending', asset: COIN }, amount: 500_000n }],
+    counterparties: [],
+    version: (await current.getGrantStatus(seller.account)).value.version,
+  });
+  assert(result.status === 'applied' && result.created.type === 'grant');
+  const signer = wallet.createScopedSigner(seller.account, result.created.grant);
+  const unsent = await current.signOperation(signer, TRANSFER, { expiry: 1 });
+  expect((await current.sendTransaction(unsent)).status).toBe('expired');
 });
 
 // It is last, because it replaces the key of `seller`.

@@ -77,7 +77,9 @@ export class Outbox {
           formatTransaction(this.client.chainId, transaction),
         ]),
       );
-      const results = await this.client.sendTransactions([...transactions.values()]);
+      const results = await this.client.sendTransactions([...transactions.values()], {
+        signedChainId: this.client.chainId,
+      });
       this.#recordResults(zipLists([...transactions.keys()], results), errors);
     }
     for (const error of errors.values()) throw error;

@@ -123,6 +123,7 @@ export class Outbox {
       for (;;) {
         const outcome = await this.monitor.client.sendTransaction(transaction, {
           timeoutMs: this.#timeoutMs,
+          signedChainId: this.store.chainId,
         });
         // Another tab may have resolved or deleted the submission meanwhile.
         const stored = await this.store.updateSubmission(id, (submission) =>

@@ -2,6 +2,7 @@
 
 import type { Hex } from '../schema/codec.js';
 import { ACCOUNT_TABLE } from '../schema/proofs.js';
+import { findExtension } from '../schema/transaction.js';
 import type { SendOptions, SendResult } from '../send/send.js';
 import { hasInvalidSignature } from '../transaction/signer.js';
 import type { Reader } from './reader.js';
@@ -10,7 +11,7 @@ import type { Reader } from './reader.js';
 export interface SignedSendOptions extends SendOptions {
   /**
    * The chain for which they were signed, if it was stored with them. Without it, a relaunched chain
-   * reports `expired` only for a signature of the sender's current key.
+   * reports `expired` only for a signature of the sender's current key or of a scoped key.
    */
   signedChainId?: Hex;
 }
@@ -32,8 +33,8 @@ export async function confirmExpiry(
   if (signedChainId === chainId || sender >= genesis.state.ledger.accountCount) return result;
   const account = await reader.getValue(ACCOUNT_TABLE, sender, { signal }).catch(() => undefined);
   if (!account) return { ...result, status: 'unknown' };
-  const isSignedFor = (id: Hex) =>
-    !hasInvalidSignature(id, transaction, 0, account.value.publicKey);
+  const { publicKey } = findExtension(transaction.body, 'scoped_key') ?? account.value;
+  const isSignedFor = (id: Hex) => !hasInvalidSignature(id, transaction, 0, publicKey);
   if (isSignedFor(chainId)) return result;
   const chain = genesis.previousChains.find((chain) => isSignedFor(chain.chainId));
   const message = chain
