@@ -641,3 +641,6 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [retries-prolonged-the-limit](retries-prolonged-the-limit.md): Refused retries kept a node's admission limit forever.
 - [refused-entry-waited-for-its-chunk](refused-entry-waited-for-its-chunk.md): A refused transaction waited for the block of the others in its chunk.
 - [pruning-removed-an-overlapping-segment](pruning-removed-an-overlapping-segment.md): Pruning removed an overlapping segment with retained blocks.
+- [effect-omitted-the-signers-escrow](effect-omitted-the-signers-escrow.md): A net effect omitted the signer's escrow.
+- [repeated-purchase-reported-refused](repeated-purchase-reported-refused.md): A repeated purchase was reported as refused, although the first had applied.
+- [scoped-key-never-expired-after-a-relaunch](scoped-key-never-expired-after-a-relaunch.md): After a relaunch, a scoped key's transaction never expired in TypeScript.

@@ -252,7 +252,16 @@ test.each(VECTORS)(
             operation.type === 'buy_item' &&
             findListing(findOwnItem(operation.item) ?? { price: null })?.price === operation.price,
         );
-        if (!effect && isPublicSeller) continue;
+        const isPublicTrader = describeBody(body).steps.some(
+          ({ operation }) =>
+            (operation.type === 'accept_offer' &&
+              typeof operation.offer === 'number' &&
+              findRecord(ledgerCase, MARKET_TABLES.offer, operation.offer)?.bidder === account) ||
+            (operation.type === 'play' &&
+              typeof operation.table === 'number' &&
+              findRecord(ledgerCase, MARKET_TABLES.table, operation.table)?.creator === account),
+        );
+        if (!effect && (isPublicSeller || isPublicTrader)) continue;
         expect(effect && describeEffect(effect, findOwnItem), ledgerCase.transaction).toEqual(
           removeUnboundCredits(ledgerCase, account, expected),
         );

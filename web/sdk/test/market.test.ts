@@ -452,6 +452,37 @@ test('an effect counts no credit that another party can remove before the execut
   expect(effect?.assets).toEqual([{ asset, amount: -930n }]);
 });
 
+test("another's use of the account's offer or table is no return for its step", async () => {
+  const item = await mintItem(seller.account);
+  const [offer, table] = await Promise.all([
+    createRecord(buyer, {
+      type: 'create_offer',
+      target: { type: 'item', id: item },
+      asset,
+      price: 70n,
+      quantity: 1,
+      expiryTimeMs: NEVER_MS,
+    }),
+    createRecord(buyer, {
+      ...describeTable('series'),
+      outcomes: [{ weight: 1, prize: { type: 'amount', asset, amount: 40n } }],
+    }),
+  ]);
+  const play = buildPlay(table, (await client.getPlayableTable(table)).value, seller.account);
+  const payment = { type: 'transfer', recipient: seller.account, amount: 8n } as const;
+  for (const operation of [
+    { type: 'accept_offer', offer, item, asset, proceeds: 70n } as const,
+    play,
+  ]) {
+    const transaction = await client.signGroup([
+      { signer: seller, operation },
+      { signer: buyer, operation: payment },
+    ]);
+    expect(await client.predictEffect(transaction, seller.account)).toMatchObject({ coins: 8n });
+    expect(await client.predictEffect(transaction, buyer.account)).toBeUndefined();
+  }
+});
+
 test('a precheck passes the sale to an offer that pays its seller a commission', async () => {
   const item = await mintItem(buyer.account);
   const offer = await createRecord(seller, {

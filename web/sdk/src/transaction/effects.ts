@@ -75,7 +75,8 @@ export interface AccountEffect {
 
 /**
  * Returns `undefined` if the simulation fails or cannot apply every step, or if `account` requests a
- * step beside the purchase of its public listing, whose proceeds could go to a later owner. It changes `records`.
+ * step beside another's use of its public listing, offer or table. That use needs no signature of the
+ * account, and is no return for its step. It changes `records`.
  */
 export function computeEffect(
   description: BodyDescription,
@@ -89,7 +90,8 @@ export function computeEffect(
   const publicSales = [...simulation.publicSellerByItem]
     .flatMap(([item, seller]) => (seller === account ? [item] : []))
     .sort(compareNumbers);
-  if (publicSales.length > 0 && simulation.requesters.includes(account)) return undefined;
+  const hasPublicTrade = publicSales.length > 0 || simulation.publicTraders.has(account);
+  if (hasPublicTrade && simulation.requesters.includes(account)) return undefined;
   for (const credit of simulation.unboundCredits) {
     const record =
       credit.asset === COIN

@@ -106,6 +106,12 @@ impl<'a> Dependencies<'a> {
                 }
             }
             AcceptOffer { offer, item, .. } => {
+                if let Some(record) = self.known.market.offers.get(&offer) {
+                    let text = format!(
+                        "the account's own offer {offer}, whose escrow pays for step {index}"
+                    );
+                    self.add_public_trade(step, record.bidder, text);
+                }
                 if !self.is_known(RecordId::Offer(offer)) || !self.is_known(RecordId::Item(item)) {
                     self.add_omission_for_all(&format!("the item, royalty or commission of step {index} if the account receives one"));
                 }
@@ -124,6 +130,12 @@ impl<'a> Dependencies<'a> {
             }
             Play(PlayRequest { table, recipient, .. }) => {
                 self.add_note(recipient, "the prizes of the plays, which the next block pays");
+                if let Some(record) = self.known.market.tables.get(&table) {
+                    let text = format!(
+                        "the account's own table {table}, which pays the prizes of step {index}"
+                    );
+                    self.add_public_trade(step, record.creator, text);
+                }
                 if !self.is_known(RecordId::Table(table)) {
                     self.add_omission_for_all(&format!(
                         "the price of step {index} if the account created table {table}"
@@ -153,6 +165,16 @@ impl<'a> Dependencies<'a> {
             | BuyTickets { .. }
             | ListItem { .. }
             | CreateGrant { .. } => {}
+        }
+    }
+
+    /// Records that `step` trades with an offer or a table of `owner`, which needs no signature of that
+    /// account. What it pays `owner` must not pass as the return for another step.
+    fn add_public_trade(&mut self, step: &AppliedStep, owner: AccountId, text: String) {
+        if owner != step.account && self.requesters.contains(&owner) {
+            self.add_cause(owner, text);
+        } else {
+            self.add_note(owner, &text);
         }
     }
 

@@ -352,8 +352,11 @@ fn shows_each_signer_what_the_market_then_does() {
                 let mut change = match effect.change {
                     Ok(change) => change,
                     Err(cause) => {
+                        let is_public_trade = ["at execution", "the account's own"]
+                            .iter()
+                            .any(|text| cause.contains(text));
                         assert!(
-                            cause.contains(if is_online { "at execution" } else { "depends on" }),
+                            cause.contains("depends on") && (is_public_trade || !is_online),
                             "{context}"
                         );
                         continue;
@@ -435,6 +438,39 @@ fn counts_no_commission_or_refund_that_another_party_can_remove() {
     {
         let effects = compute_effects(&build_transaction(2, 1, 0, operation).body, &records);
         assert_eq!(effects[0].change.as_ref().unwrap().coins, expected);
+    }
+}
+
+#[test]
+fn shows_no_use_of_the_accounts_offer_or_table_as_the_return_for_its_step() {
+    use dervanta_ledger_fixture::fixture::{GroupBuilder, build_versions};
+    use dervanta_ledger_fixture::market::*;
+
+    let mut records = Records::default();
+    records.items.insert(ItemId(0), Item::new(AccountId(1), String::new()));
+    let offer = build_offer((OfferTarget::Item(ItemId(0)), 1), (0, 500), 9, None);
+    let table = build_table(TableKind::Series, (0, 500), &[(1, build_amount_prize(0, 500))]);
+    let (Some(&MarketOperation::CreateOffer(terms)), Some(MarketOperation::CreateTable(table))) =
+        (offer.get_market_operation(), table.get_market_operation())
+    else {
+        panic!()
+    };
+    let offer = Offer { bidder: AccountId(2), terms, item_count: 0, remaining_quantity: 1 };
+    records.market.offers.insert(OfferId(0), offer);
+    records.market.tables.insert(TableId(0), PrizeTable::new(AccountId(2), table.clone()));
+    for (operation, preconditions) in [
+        (build_acceptance(0, 0, 0, 500), vec![build_versions(0, &[0])]),
+        (build_play(0, 1, (0, 500), 1), Vec::new()),
+    ] {
+        let payment = Operation::Transfer { recipient: AccountId(1), amount: Amount(8) };
+        let mut body = GroupBuilder::new(1, operation).add_operation(2, payment).build().body;
+        if !preconditions.is_empty() {
+            body = body.with_preconditions(preconditions);
+        }
+        let effects = compute_effects(&body, &records);
+        assert!(effects[0].change.is_ok(), "{effects:?}");
+        let is_refused = |cause: &String| cause.contains("the account's own");
+        assert!(effects[1].change.as_ref().is_err_and(is_refused), "{effects:?}");
     }
 }
 

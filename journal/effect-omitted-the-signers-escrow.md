@@ -1,0 +1,11 @@
+# A net effect omitted the signer's escrow
+
+A model testing the clients made an offer of 1,000 coins for an item. Its owner then proposed a group in which it accepted that offer, and the player transferred 800. The command line and the explorer showed an item for 800, and the player paid 1,800. Likewise, a stranger's plays of the player's own table appeared as 1,000 coins for an item, and the next block paid them back from the table's escrow.
+
+**Cause.** Effects compared balances and owners. The ledger had taken the escrow earlier, so the property tests agreed with them. But the other party could run its step alone, and the signature added only the payment. Public listings had the same trap, and only they were refused.
+
+**Fix.** If another account's step fills an existing offer or plays an existing table of an account that requests a step, both SDKs call that account's effect unknown. A mere sponsor gets a note in Rust. Subtracting the escrow instead would still present as a trade what is none.
+
+**Tests.** `shows_no_use_of_the_accounts_offer_or_table_as_the_return_for_its_step`, and its counterpart in `market.test.ts`.
+
+**Cost.** A studio that adds a step of its own to a player's play of its table gets no computed effect, and needs `--force` to sign that group on the command line.
