@@ -644,3 +644,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [effect-omitted-the-signers-escrow](effect-omitted-the-signers-escrow.md): A net effect omitted the signer's escrow.
 - [repeated-purchase-reported-refused](repeated-purchase-reported-refused.md): A repeated purchase was reported as refused, although the first had applied.
 - [scoped-key-never-expired-after-a-relaunch](scoped-key-never-expired-after-a-relaunch.md): After a relaunch, a scoped key's transaction never expired in TypeScript.
+- [where-the-time-goes-after-the-congestion-fixes](where-the-time-goes-after-the-congestion-fixes.md): The second run at 10,000 validators, with its faults.

@@ -8,4 +8,4 @@ A model testing the clients made an offer of 1,000 coins for an item. Its owner 
 
 **Tests.** `shows_no_use_of_the_accounts_offer_or_table_as_the_return_for_its_step`, and its counterpart in `market.test.ts`.
 
-**Cost.** A studio that adds a step of its own to a player's play of its table gets no computed effect, and needs `--force` to sign that group on the command line.
+**Cost.** A studio that adds a step of its own to a player's play of its table gets no computed effect, and needs `--no-precheck` to sign that group on the command line.

@@ -197,7 +197,7 @@ test('a payment of a scoped key on the new chain expires without its chain ID', 
     version: (await current.getGrantStatus(seller.account)).value.version,
   });
   assert(result.status === 'applied' && result.created.type === 'grant');
-  const signer = wallet.createScopedSigner(seller.account, result.created.grant);
+  const signer = wallet.createScopedSigner(seller.account, result.created.id);
   const unsent = await current.signOperation(signer, TRANSFER, { expiry: 1 });
   expect((await current.sendTransaction(unsent)).status).toBe('expired');
 });
