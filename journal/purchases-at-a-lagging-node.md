@@ -81,3 +81,11 @@ The tests are `minority_with_a_whole_row_and_column_refuses_while_its_reports_ar
 The same tester split 48 validators evenly. Between 14 and 18 refused a purchase at some time, against 6 or 7 before the count of senders. Nothing was lost. The unit test's model had assumed one status in each `D`, while a stalled node sends 0.75 to random neighbours.
 
 With the true rate, 10, 24 and 28 of the model's 200 nodes refuse, above its bounds of 4, 20 and 20. Using that rate in the rule gave 9, 23 and 26, and found an isolated region at 191 nodes instead of 199, so I dropped it: a refusal costs a client another endpoint, and a wrong acceptance a fee. `known_issue_some_nodes_refuse_purchases_in_a_pause` keeps the bounds.
+
+## Observers
+
+A model that checked clients' records cut off an observer together with one of seven validators, or with another observer. The validator refused purchases, but the observer accepted all 24, which failed for a fee. Its only rule was to have a connected source, and it always found that one.
+
+In a stall, an observer tries random validators as sources. It now refuses if those that did not connect are a quorum of those that it has tried. That needs no message, and is exact once it has tried a small set. A required number of connected validators, the simpler proposal, would pass any site with four. The test is `observer_refuses_purchases_only_if_a_quorum_is_beyond_its_partition`.
+
+**Cost and limit.** An observer that can dial only its seeds refuses purchases in a pause. In a large set the sample has 10 to 40 validators, so an observer that is cut off with nearly a third of them still accepts at times.

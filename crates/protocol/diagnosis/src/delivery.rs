@@ -14,6 +14,7 @@ use dervanta_types::{Height, Parameters, ValidatorId, compute_quorum};
 use super::message::LinkReport;
 use super::neighbours::Neighbours;
 use super::reach::ReachCheck;
+use super::source_sample::SourceSample;
 
 /// Shorter network delays would mistake a busy machine for a lost connection.
 const MIN_DELAY: Duration = Duration::from_millis(500);
@@ -41,6 +42,8 @@ pub(super) struct DeliveryCheck {
     last_statuses: BTreeMap<ValidatorId, (Duration, Height)>,
     /// Only a set of over [`MAX_LINKED_SET_COUNT`] uses it.
     pub reach: ReachCheck,
+    /// Only an observer uses it.
+    source_sample: SourceSample,
 }
 
 impl DeliveryCheck {
@@ -51,6 +54,7 @@ impl DeliveryCheck {
             delay,
             last_statuses: BTreeMap::new(),
             reach: ReachCheck::new(delay),
+            source_sample: SourceSample::default(),
         }
     }
 
@@ -92,6 +96,7 @@ impl DeliveryCheck {
         let [.., max_delay_count] = PERIOD_DELAY_COUNTS;
         self.last_statuses.retain(|_, (time, _)| now < *time + max_delay_count * self.delay);
         if self.is_following_chain(progress, is_synced) {
+            self.source_sample = SourceSample::default();
             return None;
         }
         if neighbours.find_target_height(progress).is_some() {
@@ -99,8 +104,10 @@ impl DeliveryCheck {
         }
         // A source sends a status only to an observer that is behind.
         let Some(lines) = list_line_peers(validators, progress.local_id) else {
-            let has_source = !neighbours.list_connected_peers().is_empty();
-            return (!has_source).then_some(DeliveryFault::Disconnected);
+            self.source_sample.record_sources(now, self.delay, neighbours, validators);
+            let is_cut_off = neighbours.list_connected_peers().is_empty()
+                || self.source_sample.is_quorum_unreached();
+            return is_cut_off.then_some(DeliveryFault::Disconnected);
         };
         // A validator gets 16 to 32 statuses in this time.
         let recent_heights: Vec<_> = (self.last_statuses.values())

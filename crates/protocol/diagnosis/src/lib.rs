@@ -15,6 +15,7 @@ mod neighbours;
 mod query;
 mod reach;
 mod responder;
+mod source_sample;
 #[cfg(test)]
 mod tests;
 

@@ -46,6 +46,10 @@ impl Neighbours {
         self.heights.contains_key(&peer)
     }
 
+    pub(super) fn iter_peers(&self) -> impl Iterator<Item = ValidatorId> {
+        self.heights.keys().copied()
+    }
+
     pub(super) fn count_peers(&self) -> usize {
         self.heights.len()
     }
