@@ -1,6 +1,6 @@
 # A net effect omitted the signer's escrow
 
-A model testing the clients made an offer of 1,000 coins for an item. Its owner then proposed a group in which it accepted that offer, and the player transferred 800. The command line and the explorer showed an item for 800, and the player paid 1,800. Likewise, a stranger's plays of the player's own table appeared as 1,000 coins for an item, and the next block paid them back from the table's escrow.
+A model testing the clients made an offer of 1,000 coins for an item. Its owner then proposed a group in which it accepted that offer, and the player transferred 800. The command line and the explorer showed an item for 800, and the player paid 1,800. Likewise, a stranger's plays of the player's own table appeared as 1,000 coins for an item, and the next block paid them back from the table's escrow. In the worst case the player lent its own item seven times within one group, was shown a gain of 50, and lost an escrow of 7,000.
 
 **Cause.** Effects compared balances and owners. The ledger had taken the escrow earlier, so the property tests agreed with them. But the other party could run its step alone, and the signature added only the payment. Public listings had the same trap, and only they were refused.
 

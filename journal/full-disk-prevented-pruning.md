@@ -13,3 +13,9 @@ The node still deletes only what a retention setting names, so a disk that is sm
 A model testing the operator's tools filled the separate disk of an index. Pruning waited for that index until the data disk was full too. Every later start exited, even without the index, because the index's old snapshot kept all blocks above it.
 
 A start now keeps only the two newest snapshots unconditionally. A running node with less than 4 GiB free no longer lets the index defer the pruning that `retained_bytes` names. That costs a stalled index a gap in its history, where the node stopped before. `full_disk_is_pruned_above_the_snapshot_of_a_stalled_index` and `index_defers_no_pruning_on_a_nearly_full_disk` test the two.
+
+## A disabled index, and records that stay
+
+A further model testing those tools found two more cases. A node that was restarted without `--index` deferred pruning for 8,192 heights whatever its free space, and exited, because only an enabled index started the task that reports that space. Every node now starts it. That has no test in CI, since it needs a small file system.
+
+An index also keeps every history record, at 555 bytes a height. The plan counted the oldest of those as freed, although it never removes them, so after about a million heights a start on a full disk pruned nothing. The tester emulated that age by padding a segment. The plan now counts only what it removes: `history_records_that_stay_free_no_space`.

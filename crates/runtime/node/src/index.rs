@@ -34,6 +34,7 @@ pub(crate) fn start_index(
 ) -> std::io::Result<Option<Arc<dyn IndexBackend>>> {
     let mut progress = chain.head.subscribe_progress();
     let directory = options.data_directory.join(DIRECTORY_NAME);
+    runtime.spawn(report_free_space(chain.clone(), options.data_directory.clone()));
     if !options.index {
         if !chain.stored.is_archive() && has_index_history(chain.head.get_height(), options) {
             defer_pruning(chain.clone(), runtime);
@@ -50,11 +51,10 @@ pub(crate) fn start_index(
             indexer.wake_threads();
         }
     });
-    runtime.spawn(report_free_space(chain.clone(), options.data_directory.clone()));
     Ok(Some(index))
 }
 
-/// Keeps the blocks that wait for the index after a catch-up from filling `data_directory`.
+/// Keeps the blocks that wait for a lagging or disabled index from filling `data_directory`.
 async fn report_free_space(chain: Arc<Chain>, data_directory: PathBuf) {
     loop {
         let (chain, directory) = (chain.clone(), data_directory.clone());

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use dervanta_storage::{HeightLog, SnapshotStore, StoragePath};
+use dervanta_storage::{SnapshotStore, StoragePath};
 use dervanta_types::{ChainId, Height};
 
 use super::index_lag::{IndexLag, MAX_INDEX_LAG_HEIGHTS};
@@ -68,14 +68,16 @@ pub fn prune_full_disk(
         retained_block_count: options.retained_block_count,
         retained_bytes: options.retained_bytes,
         block_segments: logs.blocks.list_segment_sizes(),
-        other_segments: [&logs.results, &logs.history].map(HeightLog::list_segment_sizes).concat(),
+        result_segments: logs.results.list_segment_sizes(),
+        history_segments: logs.history.list_segment_sizes(),
+        // The history records stay, because their leaves need a write first.
+        min_provable_height: Some(Height(0)),
         ..RetentionInputs::default()
     });
     let Some(height) = plan.first_retained_height else { return Ok(()) };
     let get_first_height = || logs.blocks.get_range().map_or(height.0, |range| *range.start());
     let first_height = get_first_height();
     logs.blocks.prune_before(height.0)?;
-    // The history records stay, because their leaves need a write first.
     logs.results.prune_before(height.0.min(get_first_height()))?;
     // An older snapshot stays while it has its blocks, since an index may resume from it.
     for height in
@@ -168,6 +170,7 @@ impl StoredChain {
             leased_height,
             unpublished_height: holds.unpublished_height,
             deficit_bytes: holds.deficit_bytes,
+            min_provable_height: holds.min_provable_height,
             is_archive: self.is_archive(),
             retained_block_count: self.options.retained_block_count,
             retained_bytes: self.options.retained_bytes,
@@ -178,8 +181,8 @@ impl StoredChain {
             let manifest = self.read_snapshot_manifest(snapshot_height).unwrap_or_default();
             inputs.newest_snapshot_bytes = manifest.size_bytes;
             inputs.block_segments = logs.blocks.list_segment_sizes();
-            inputs.other_segments =
-                [logs.results.list_segment_sizes(), logs.history.list_segment_sizes()].concat();
+            inputs.result_segments = logs.results.list_segment_sizes();
+            inputs.history_segments = logs.history.list_segment_sizes();
         }
         let plan = compute_retention_plan(&inputs);
         for height in plan.removed_snapshots {

@@ -33,8 +33,10 @@ pub(super) struct RetentionInputs {
     pub retained_block_count: u64,
     pub retained_bytes: u64,
     pub block_segments: Vec<SegmentSize>,
-    /// Those of the results and of the history records.
-    pub other_segments: Vec<SegmentSize>,
+    pub result_segments: Vec<SegmentSize>,
+    pub history_segments: Vec<SegmentSize>,
+    /// Pruning keeps the history records from this height, so those free no space.
+    pub min_provable_height: Option<Height>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -71,16 +73,25 @@ pub(super) fn compute_retention_plan(inputs: &RetentionInputs) -> RetentionPlan 
     // With a single snapshot the fallback is genesis, which needs the whole log.
     let first_retained_height = match retained_snapshots[..] {
         [oldest_height, .., newest_height] if !inputs.is_archive => {
-            let all_segments = [&inputs.block_segments[..], &inputs.other_segments].concat();
+            let mut removable_segments =
+                [&inputs.block_segments[..], &inputs.result_segments].concat();
+            let all_segments = [&removable_segments[..], &inputs.history_segments].concat();
+            // A segment ends before the next one starts.
+            let is_removable = |pair: &&[SegmentSize]| {
+                inputs.min_provable_height.is_none_or(|height| pair[1].0 <= height.0)
+            };
+            removable_segments.extend(
+                inputs.history_segments.windows(2).filter(is_removable).map(|pair| pair[0]),
+            );
             let max_leased_bytes = LEASED_SIZE_FACTOR * inputs.newest_snapshot_bytes;
             let lease_limit = find_suffix_within(inputs.block_segments.clone(), max_leased_bytes);
-            let stored_bytes: u64 = all_segments.iter().map(|segment| segment.1).sum();
+            let removable_bytes: u64 = removable_segments.iter().map(|segment| segment.1).sum();
             let unpublished_height = match inputs.deficit_bytes {
                 0 => inputs.unpublished_height,
                 bytes => (inputs.unpublished_height)
                     .zip(find_suffix_within(
-                        all_segments.clone(),
-                        stored_bytes.saturating_sub(bytes),
+                        removable_segments,
+                        removable_bytes.saturating_sub(bytes),
                     ))
                     .map(|(height, limit)| height.max(limit)),
             };
@@ -125,7 +136,8 @@ mod tests {
             newest_snapshot_bytes: 60,
             certified_height: Some(Height(1000)),
             block_segments: create_segments(30),
-            other_segments: create_segments(70),
+            result_segments: create_segments(50),
+            history_segments: create_segments(20),
             ..RetentionInputs::default()
         }
     }
@@ -163,6 +175,17 @@ mod tests {
                 (inputs.unpublished_height, inputs.deficit_bytes) = (Some(Height(7)), deficit_bytes)
             });
             assert_eq!(plan.1, Some(expected), "deficit_bytes {deficit_bytes}");
+        }
+    }
+
+    #[test]
+    fn history_records_that_stay_free_no_space() {
+        for (min_provable_height, expected) in [(0, 401), (101, 401), (201, 301)] {
+            let plan = compute_plan(|inputs| {
+                (inputs.unpublished_height, inputs.deficit_bytes) = (Some(Height(7)), 270);
+                inputs.min_provable_height = Some(Height(min_provable_height));
+            });
+            assert_eq!(plan.1, Some(expected), "min_provable_height {min_provable_height}");
         }
     }
 
