@@ -279,13 +279,13 @@ fn older_history_gains_the_returns_of_each_block_that_the_node_can_execute() {
 fn older_history_gains_the_returns_above_a_lost_block_and_the_others_after_its_repair() {
     let (chain, directory) = (create_chain(0), TempDir::new().unwrap());
     let expected = list_returns(&Node::start(&chain, directory.path()), &chain);
-    // A snapshot of height 10 and all later blocks are intact.
+    // The first return follows height 5, and the next snapshot has height 10.
     let later_returns =
         Vec::from_iter(expected.iter().filter(|entry| entry.height > Height(10)).cloned());
     assert!((1..expected.len()).contains(&later_returns.len()));
     remove_returns(directory.path());
 
-    chain.availability.lock().damaged_height = Some(Height(1));
+    chain.availability.lock().damaged_height = Some(Height(6));
     let node = Node::start(&chain, directory.path());
     node.wait_until(|| list_returns(&node, &chain) == later_returns);
     drop(node);
