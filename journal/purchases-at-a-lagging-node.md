@@ -72,6 +72,8 @@ The margin would refuse purchases in every slow height with 30% down, so I built
 
 The tests are `minority_with_a_whole_row_and_column_refuses_while_its_reports_are_current` and `random_minority_refuses_and_most_of_a_larger_group_accepts`.
 
+On 200 processes of one machine, a random 60 were cut off. After 20, 40 and 60 s, 14, 15 and 16 of them accepted a purchase before the fix, and none after it. After 10 s, 20 and 27 did. In an even partition, 81 to 89 of 100 accepted before, and 75 to 79 after it.
+
 **Cost.** A node that has lost half of a line in a slow height sends up to 12 small messages a second. With a random 55% of a large set down, most of the others now refuse.
 
 **Limit.** The count needs closed links, which takes up to 34 s, and then a report, which takes up to 16.5 s at 10,000. Some delay is unavoidable: until a timeout passes, a node that is cut off sees what it would see in a pause, and in a pause it must accept.

@@ -433,6 +433,27 @@ mod tests {
     }
 
     #[test]
+    fn observer_refuses_purchases_only_if_a_quorum_is_beyond_its_partition() {
+        for (reached_count, expected) in [(1, Some(DeliveryFault::Disconnected)), (3, None)] {
+            let Node { mut check, mut progress, validators, .. } = Node::new(7);
+            progress.local_id = ValidatorId(99);
+            let (mut neighbours, (reached_ids, other_ids)) =
+                (Neighbours::default(), validators.split_at(reached_count));
+            reached_ids.iter().for_each(|&peer| neighbours.handle_link_change(peer, true));
+            let mut faults = Vec::new();
+            // The sources that do not connect are replaced after 2 s.
+            for dialled_ids in other_ids.chunks(4 - reached_count) {
+                neighbours.set_peers(&[reached_ids, dialled_ids].concat());
+                for _ in 0..4 {
+                    let now = NOW + faults.len() as u32 * MIN_DELAY;
+                    faults.push(check.find_fault(now, &progress, false, &neighbours, &validators));
+                }
+            }
+            assert_eq!((faults[0], faults.pop().unwrap()), (None, expected));
+        }
+    }
+
+    #[test]
     fn observer_needs_a_source_that_is_not_ahead() {
         let mut node = Node::new(4);
         node.progress.local_id = ValidatorId(99);

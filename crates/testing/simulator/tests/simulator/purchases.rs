@@ -10,16 +10,7 @@ use crate::support::*;
 /// Applies `fault` to seven validators with admission, and submits a purchase to each after 12 s.
 /// Returns the nodes that accepted theirs, after it has checked that all of those purchases count.
 fn list_accepting_nodes(fault: Fault) -> TestResult<Vec<NodeIndex>> {
-    list_accepting_nodes_with_observers(fault, 0)
-}
-
-/// Performs [`list_accepting_nodes`] with `observer_count` further nodes.
-fn list_accepting_nodes_with_observers(
-    fault: Fault,
-    observer_count: usize,
-) -> TestResult<Vec<NodeIndex>> {
-    let config =
-        SimulationConfig { has_real_keys: true, observer_count, ..SimulationConfig::new(0, 7) };
+    let config = SimulationConfig { has_real_keys: true, ..SimulationConfig::new(0, 7) };
     let (mut simulation, _) = start_network(&config)?;
     create_draw(&mut simulation, 25_000)?;
     simulation.run_for(Duration::from_secs(1))?;
@@ -29,9 +20,7 @@ fn list_accepting_nodes_with_observers(
     let submit_purchase = |simulation: &mut Simulation, index| {
         simulation.submit_operation(index, purchase.clone()).is_some()
     };
-    let indices = Vec::from_iter(
-        (0..7 + observer_count).filter(|&index| submit_purchase(&mut simulation, index)),
-    );
+    let indices = Vec::from_iter((0..7).filter(|&index| submit_purchase(&mut simulation, index)));
     simulation.run_for(Duration::from_secs(18))?;
     simulation.apply_fault(Fault::HealNetwork);
     simulation.run_until_recovered(TIMEOUT)?;
@@ -54,16 +43,6 @@ fn node_with_a_stalled_disk_refuses_purchases() -> TestResult {
 #[test]
 fn nodes_that_are_cut_off_from_a_quorum_refuse_purchases() -> TestResult {
     assert_eq!(list_accepting_nodes(create_partition(2))?, Vec::from_iter(2..7));
-    Ok(())
-}
-
-#[test]
-fn observer_refuses_purchases_only_if_a_quorum_is_beyond_its_partition() -> TestResult {
-    for (isolated_count, expected) in [(1, 1..7), (3, 0..8)] {
-        let isolated_nodes = (0..isolated_count).chain([7]).collect();
-        let fault = Fault::Partition { isolated_nodes, is_one_way: false };
-        assert_eq!(list_accepting_nodes_with_observers(fault, 1)?, Vec::from_iter(expected));
-    }
     Ok(())
 }
 
