@@ -452,7 +452,7 @@ test('an effect counts no credit that another party can remove before the execut
   expect(effect?.assets).toEqual([{ asset, amount: -930n }]);
 });
 
-test("another's use of the account's offer or table is no return for its step", async () => {
+test("the use of the account's offer or table is no return for its step", async () => {
   const item = await mintItem(seller.account);
   const [offer, table] = await Promise.all([
     createRecord(buyer, {
@@ -481,6 +481,9 @@ test("another's use of the account's offer or table is no return for its step", 
     expect(await client.predictEffect(transaction, seller.account)).toMatchObject({ coins: 8n });
     expect(await client.predictEffect(transaction, buyer.account)).toBeUndefined();
   }
+  const ownPlay = await client.signOperation(buyer, play);
+  expect(await client.predictFailure(ownPlay)).toBeUndefined();
+  expect(await client.predictEffect(ownPlay, buyer.account)).toBeUndefined();
 });
 
 test('a precheck passes the sale to an offer that pays its seller a commission', async () => {

@@ -16,6 +16,7 @@ const COMMITMENTS: Operation['type'][] = [
   'close_table',
   'create_offer',
   'cancel_offer',
+  'cancel_draw',
   'create_grant',
   'revoke_grant',
   'revoke_all_grants',
@@ -61,7 +62,7 @@ export interface AccountEffect {
     proceeds: bigint;
   }[];
   /**
-   * The indices of its steps that mint units, or create or end a table, an offer or a grant. They commit
+   * The indices of its steps that mint units, cancel a draw, or create or end a table, an offer or a grant. They commit
    * it to more than the other fields show, so a signer must read them.
    */
   commitments: number[];
@@ -75,8 +76,8 @@ export interface AccountEffect {
 
 /**
  * Returns `undefined` if the simulation fails or cannot apply every step, or if `account` requests a
- * step beside another's use of its public listing, offer or table. That use needs no signature of the
- * account, and is no return for its step. It changes `records`.
+ * step while one uses its public listing, or its existing offer or table. Anybody can do that without
+ * the account's signature, so it is no return for a step. It changes `records`.
  */
 export function computeEffect(
   description: BodyDescription,
@@ -90,7 +91,7 @@ export function computeEffect(
   const publicSales = [...simulation.publicSellerByItem]
     .flatMap(([item, seller]) => (seller === account ? [item] : []))
     .sort(compareNumbers);
-  const hasPublicTrade = publicSales.length > 0 || simulation.publicTraders.has(account);
+  const hasPublicTrade = publicSales.length > 0 || simulation.escrowOwners.has(account);
   if (hasPublicTrade && simulation.requesters.includes(account)) return undefined;
   for (const credit of simulation.unboundCredits) {
     const record =

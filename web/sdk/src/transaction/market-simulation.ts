@@ -251,7 +251,7 @@ function buyPlays(state: SimulatedState, player: number, operation: OperationOf<
   if (terms.outcomes.some(({ prize }) => prize.type === 'edition'))
     state.meteredBytes += STATE_BYTES.item * count;
   table.pendingCount += count;
-  if (id >= 0 && creator !== player) state.publicTraders.add(creator);
+  if (id >= 0) state.escrowOwners.add(creator);
   state.plays.push({ recipient, table: id, count });
   state.royaltyGuard.recordEntry(creator, player, recipient, total);
   if (recipient !== player) state.royaltyGuard.recordPayment(recipient);
@@ -280,7 +280,7 @@ function acceptOffer(
     [asset, proceeds],
     [offer.terms.asset, shares.proceeds],
   );
-  if (id >= 0 && offer.bidder !== seller) state.publicTraders.add(offer.bidder);
+  if (id >= 0) state.escrowOwners.add(offer.bidder);
   if (--offer.remainingQuantity === 0) state.records.offer.delete(id);
 }
 

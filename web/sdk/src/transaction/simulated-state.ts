@@ -80,8 +80,8 @@ export class SimulatedState {
   readonly listedItems = new Set<number>();
   /** The current owner of each item that a step buys before any lists it. No signature binds this seller. */
   readonly publicSellerByItem = new Map<number, number>();
-  /** The owners of the existing offers and tables with which another account trades. No signature binds them. */
-  readonly publicTraders = new Set<number>();
+  /** The owners of the existing offers and tables with which a step trades. */
+  readonly escrowOwners = new Set<number>();
   readonly plays: { recipient: number; table: number; count: number }[] = [];
   /** The parts of the credits that other parties can remove before the execution. */
   readonly unboundCredits: (HoldingKey & { amount: bigint })[] = [];

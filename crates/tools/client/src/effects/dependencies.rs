@@ -110,13 +110,17 @@ impl<'a> Dependencies<'a> {
                     let text = format!(
                         "the account's own offer {offer}, whose escrow pays for step {index}"
                     );
-                    self.add_public_trade(step, record.bidder, text);
+                    self.add_escrow_trade(record.bidder, text);
                 }
                 if !self.is_known(RecordId::Offer(offer)) || !self.is_known(RecordId::Item(item)) {
                     self.add_omission_for_all(&format!("the item, royalty or commission of step {index} if the account receives one"));
                 }
             }
             CancelOffer { offer } => {
+                self.add_note(
+                    account,
+                    &format!("the end of offer {offer}, whose refund is no gain"),
+                );
                 let assumed_offer = self.execution.before.records.market.offers.get(&offer);
                 let max_quantity =
                     self.known.market.offers.get(&offer).map(|offer| offer.remaining_quantity);
@@ -134,7 +138,7 @@ impl<'a> Dependencies<'a> {
                     let text = format!(
                         "the account's own table {table}, which pays the prizes of step {index}"
                     );
-                    self.add_public_trade(step, record.creator, text);
+                    self.add_escrow_trade(record.creator, text);
                 }
                 if !self.is_known(RecordId::Table(table)) {
                     self.add_omission_for_all(&format!(
@@ -168,10 +172,10 @@ impl<'a> Dependencies<'a> {
         }
     }
 
-    /// Records that `step` trades with an offer or a table of `owner`, which needs no signature of that
-    /// account. What it pays `owner` must not pass as the return for another step.
-    fn add_public_trade(&mut self, step: &AppliedStep, owner: AccountId, text: String) {
-        if owner != step.account && self.requesters.contains(&owner) {
+    /// Records that a step trades with an existing offer or table of `owner`. The change omits what
+    /// that takes from the escrow, so it would pass as a return for the account's steps.
+    fn add_escrow_trade(&mut self, owner: AccountId, text: String) {
+        if self.requesters.contains(&owner) {
             self.add_cause(owner, text);
         } else {
             self.add_note(owner, &text);
@@ -201,6 +205,10 @@ impl<'a> Dependencies<'a> {
                 }
             }
             CancelDraw { draw } => {
+                self.add_note(
+                    account,
+                    &format!("the end of draw {draw}, whose returned prizes are no gain"),
+                );
                 if !self.is_known(RecordId::Draw(draw)) {
                     self.add_omission(account, format!("the return of the prizes of draw {draw}"));
                 }

@@ -443,7 +443,7 @@ fn counts_no_commission_or_refund_that_another_party_can_remove() {
 
 #[test]
 fn shows_no_use_of_the_accounts_offer_or_table_as_the_return_for_its_step() {
-    use dervanta_ledger_fixture::fixture::{GroupBuilder, build_versions};
+    use dervanta_ledger_fixture::fixture::{GroupBuilder, build_transaction, build_versions};
     use dervanta_ledger_fixture::market::*;
 
     let mut records = Records::default();
@@ -472,6 +472,11 @@ fn shows_no_use_of_the_accounts_offer_or_table_as_the_return_for_its_step() {
         let is_refused = |cause: &String| cause.contains("the account's own");
         assert!(effects[1].change.as_ref().is_err_and(is_refused), "{effects:?}");
     }
+    let compute_own_effect = |operation| {
+        compute_effects(&build_transaction(2, 1, 0, operation).body, &records).remove(0)
+    };
+    assert!(compute_own_effect(build_play(0, 1, (0, 500), 1)).change.is_err());
+    assert!(compute_own_effect(build_offer_cancellation(0)).omissions[0].contains("no gain"));
 }
 
 #[test]
