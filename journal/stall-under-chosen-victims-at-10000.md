@@ -1,6 +1,6 @@
 # A stall under chosen victims at 10,000 validators
 
-**Partly fixed, and not run again at that size.** The [last sections](#fixes) have the fixes, and what they did among 960 validators with a limited packet rate.
+**Partly fixed.** It did not recur in a [later run](where-the-time-goes-after-the-congestion-fixes.md) on other hosts. The [last sections](#fixes) have the fixes, and what they did among 960 validators with a limited packet rate.
 
 Two runs had 10,000 validators on 250 hosts. A host's tunnel carries about 100,000 TCP segments a second, and 10 to 20% of its CPU time was stolen. In the run with 500 ms rounds, about 100 role holders were paused from second 75 to 105. Height 145 was final at second 81, the median commit vote for height 146 was signed at 86, and that height was final at 136. That is 31 s after the release, and 11 s after 3,000 validators were killed, so **the run does not show that the stall ends unaided**. With 5 s rounds, the return of 3,000 validators caused a gap of 31 s.
 
