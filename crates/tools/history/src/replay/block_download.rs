@@ -17,7 +17,7 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 /// Time between requests for a block that no node has returned yet.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -25,8 +25,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const DISTANT_NODE_DELAY: Duration = Duration::from_millis(400);
 /// Time after which a further node is asked for a body that is still downloading.
 const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// Time after which a request for a block body is abandoned.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
+/// The response time that is assumed for the first node.
+const INITIAL_RESPONSE_TIME: Duration = Duration::from_secs(10);
 const MAX_NEAR_NODE_COUNT: usize = 16;
 /// A near node responds within twice the best time, as on a new connection, plus this.
 const NEAR_NODE_MARGIN: Duration = Duration::from_millis(20);
@@ -69,7 +69,7 @@ enum Response {
 impl BlockDownloader {
     pub fn new(chain_id: ChainId, nodes: Vec<NodeClient>, seed: u64) -> Self {
         let poll_rng = Mutex::new(StdRng::seed_from_u64(seed));
-        let near_nodes = Mutex::new([(0, FETCH_TIMEOUT)].into());
+        let near_nodes = Mutex::new([(0, INITIAL_RESPONSE_TIME)].into());
         Self { chain_id, nodes, poll_rng, near_nodes, reported_height: Default::default() }
     }
 
@@ -107,7 +107,7 @@ impl BlockDownloader {
                 && pending_indices.insert(index)
             {
                 let request = self.request_block(index, is_archive, height, progress);
-                requests.push(async move { (index, timeout(FETCH_TIMEOUT, request).await) });
+                requests.push(async move { (index, request.await) });
             }
             attempt += 1;
 
@@ -118,7 +118,7 @@ impl BlockDownloader {
                     () = &mut poll_timer => break,
                 };
                 pending_indices.remove(&index);
-                match response.unwrap_or(Response::Failed) {
+                match response {
                     Response::Block(block) => return (index, *block),
                     Response::Pruned => is_pruned = true,
                     Response::Skipped => {}
