@@ -645,3 +645,5 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [repeated-purchase-reported-refused](repeated-purchase-reported-refused.md): A repeated purchase was reported as refused, although the first had applied.
 - [scoped-key-never-expired-after-a-relaunch](scoped-key-never-expired-after-a-relaunch.md): After a relaunch, a scoped key's transaction never expired in TypeScript.
 - [where-the-time-goes-after-the-congestion-fixes](where-the-time-goes-after-the-congestion-fixes.md): The second run at 10,000 validators, with its faults.
+- [replay-abandoned-slow-blocks](replay-abandoned-slow-blocks.md): The replay never fetched a block that took over 10 s.
+- [ci-on-eight-cores](ci-on-eight-cores.md): How many fault schedules run at once.

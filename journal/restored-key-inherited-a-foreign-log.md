@@ -32,6 +32,6 @@ A first version also marked every unused log. A model testing this fix then coul
 
 That correction reopened the fork, as a further model testing it showed with `init`, `cp -p` and `chown -R`. An unused log is now also marked beside a key whose modification time precedes the creation of its file, which no `init` leaves. The test is `unused_log_without_an_owner_is_incomplete_for_an_identity_with_restored_times`.
 
-A key that `mv` has put in place keeps its creation time too. `init` writes the log right after the key, so an unused log is also marked if it is over 30 s younger than the key: `unused_log_without_an_owner_is_incomplete_for_a_much_older_identity`. A wrong mark costs one restart fence.
+A key that `mv` has put in place keeps its creation time too. `init` writes the log right after the key, so an unused log is also marked if it is over 30 s younger than the key: `unused_log_without_an_owner_is_incomplete_for_a_much_older_identity`. A wrong mark costs one restart fence. A model testing that rule still forked a chain with keys from under 30 s before the log, which no time can tell from a slow `init`.
 
 File times are a guess in both directions. A used log still passes after a recursive `chown`: `known_issue_used_log_without_an_owner_passes_for_an_identity_with_restored_times`. And the same tester paused a chain by running `chmod` on every key between the stop and the upgrade, which the changelog now names. The logs of earlier releases store no owner that could tell these cases apart.

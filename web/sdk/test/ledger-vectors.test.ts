@@ -261,7 +261,10 @@ test.each(VECTORS)(
               typeof operation.table === 'number' &&
               findRecord(ledgerCase, MARKET_TABLES.table, operation.table)?.creator === account),
         );
-        if (!effect && (isPublicSeller || isPublicTrader)) continue;
+        const isRequester = describeBody(body).steps.some(
+          ({ signer }) => signer.type === 'account' && signer.id === account,
+        );
+        if (!effect && (isPublicSeller || (isPublicTrader && isRequester))) continue;
         expect(effect && describeEffect(effect, findOwnItem), ledgerCase.transaction).toEqual(
           removeUnboundCredits(ledgerCase, account, expected),
         );

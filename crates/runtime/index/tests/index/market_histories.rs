@@ -290,9 +290,13 @@ fn older_history_gains_the_returns_above_a_lost_block_and_the_others_after_its_r
     node.wait_until(|| list_returns(&node, &chain) == later_returns);
     drop(node);
 
-    chain.availability.lock().damaged_height = None;
-    let node = Node::start(&chain, directory.path());
-    node.wait_until(|| list_returns(&node, &chain) == expected);
+    for damaged_height in [None, Some(Height(1))] {
+        chain.availability.lock().damaged_height = damaged_height;
+        let node = Node::start(&chain, directory.path());
+        node.wait_until(|| list_returns(&node, &chain) == expected);
+        drop(node);
+        remove_returns(directory.path());
+    }
 }
 
 #[test]
