@@ -47,6 +47,7 @@ const {
   createAccount,
   createRecord,
   applyOperation,
+  readVersions,
 } = await startFixture();
 const asset = await createRecord(seller, { type: 'create_asset', name: 'Gems', decimals: 2 });
 const collection = await createRecord(seller, describeCollection(1000));
@@ -474,10 +475,13 @@ test("the use of the account's offer or table is no return for its step", async 
     { type: 'accept_offer', offer, item, asset, proceeds: 70n } as const,
     play,
   ]) {
-    const transaction = await client.signGroup([
-      { signer: seller, operation },
-      { signer: buyer, operation: payment },
-    ]);
+    const transaction = await client.signGroup(
+      [
+        { signer: seller, operation },
+        { signer: buyer, operation: payment },
+      ],
+      await readVersions(operation === play ? [] : [item]),
+    );
     expect(await client.predictEffect(transaction, seller.account)).toMatchObject({ coins: 8n });
     expect(await client.predictEffect(transaction, buyer.account)).toBeUndefined();
   }
