@@ -647,3 +647,4 @@ Each entry says how a bug showed, its cause, its fix and its test.
 - [where-the-time-goes-after-the-congestion-fixes](where-the-time-goes-after-the-congestion-fixes.md): The second run at 10,000 validators, with its faults.
 - [replay-abandoned-slow-blocks](replay-abandoned-slow-blocks.md): The replay never fetched a block that took over 10 s.
 - [ci-on-eight-cores](ci-on-eight-cores.md): How many fault schedules run at once.
+- [last-checks-of-version-5](last-checks-of-version-5.md): What the fixes cost, and an observer that stalls behind a very fast chain.
