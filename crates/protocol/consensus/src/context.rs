@@ -11,7 +11,7 @@ use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_types::{
     Bitmap, BlockId, Certificate, ChainId, ChainTime, GENESIS_VERSION, GroupId, Height,
-    LaneSchedule, OpenSample, Parameters, ProtocolVersion, RoleCandidates, StateStatement,
+    LaneSchedule, OpenSample, Parameters, ProtocolVersion, RoleCandidates, Shards, StateStatement,
     ValidatorId, View, Vote, VoteKind, compute_quorum,
 };
 
@@ -228,6 +228,8 @@ pub struct HeightContext {
     pub parent_group: Arc<SigningGroup>,
     /// Validators of this height.
     pub validators: Arc<ValidatorSet>,
+    /// Their verification shards.
+    pub shards: Arc<Shards>,
     /// The candidates for the roles of the parent's height, such as `parent_group`'s collectors.
     pub parent_role_candidates: RoleCandidates,
     /// The randomness that seeds the roles of this height's epoch, and that of the next epoch.
@@ -266,6 +268,7 @@ impl HeightContext {
             parent_validators: validators.clone(),
             parent_group: group.clone(),
             validators,
+            shards: Arc::default(),
             epoch_randomness: [None; 2],
             parent_role_candidates: RoleCandidates::default(),
             role_candidates: RoleCandidates::default(),

@@ -12,6 +12,7 @@ use dervanta_types::{GroupId, Height};
 use crate::keys::BlsGroupKeys;
 use crate::member_keys::MemberKeyCache;
 use crate::overlay::{find_local_id, get_next_epoch_height};
+use crate::shard_cache::ShardCache;
 use crate::validator_sets::ValidatorSetCache;
 
 /// Builds contexts, and keeps decoded keys for as long as consecutive contexts use them.
@@ -19,14 +20,15 @@ pub struct ContextBuilder {
     identity: Arc<Identity>,
     member_keys: Arc<MemberKeyCache>,
     validator_sets: ValidatorSetCache,
+    shards: ShardCache,
     groups: BTreeMap<GroupId, Arc<SigningGroup>>,
 }
 
 impl ContextBuilder {
     /// Returns a builder for the node of `identity`, whose key setup completes `member_keys`.
     pub fn new(identity: Arc<Identity>, member_keys: Arc<MemberKeyCache>) -> Self {
-        let (validator_sets, groups) = Default::default();
-        Self { identity, member_keys, validator_sets, groups }
+        let (validator_sets, shards, groups) = Default::default();
+        Self { identity, member_keys, validator_sets, shards, groups }
     }
 
     /// Returns the context of the height after `state`, for a node that retains the blocks from
@@ -55,6 +57,7 @@ impl ContextBuilder {
             parent_validators,
             parent_group,
             validators,
+            shards: self.shards.load_shards(membership).clone(),
             epoch_randomness: membership.get_epoch_randomness(),
             parent_role_candidates: membership.get_tip_role_candidates(),
             role_candidates: membership.get_role_candidates(),

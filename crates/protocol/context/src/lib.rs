@@ -6,6 +6,7 @@ mod height_context;
 mod keys;
 mod member_keys;
 mod overlay;
+mod shard_cache;
 mod tip;
 mod validator_sets;
 
@@ -14,5 +15,6 @@ pub use height_context::{ContextBuilder, describe_tip};
 pub use keys::{BlsGroupKeys, IdentitySigner};
 pub use member_keys::{MemberKeyCache, MemberKeys};
 pub use overlay::{build_overlay, find_local_id};
+pub use shard_cache::ShardCache;
 pub use tip::TipBuilder;
 pub use validator_sets::ValidatorSetCache;

@@ -10,7 +10,7 @@ use dervanta_types::encoding::{Versioned, get_encoded_size, hash_value};
 use dervanta_types::{
     Amount, CertifiedState, ChainId, ChainParticipation, Declaration, Entry, ExitWaitReason,
     GroupId, GroupKey, Height, LaneSchedule, OpenSample, Parameters, Region, RoleCandidates,
-    ValidatorId, ValidatorParticipation, ValidatorPriority, ValidatorTransaction,
+    ShardPlan, ValidatorId, ValidatorParticipation, ValidatorPriority, ValidatorTransaction,
     ValidatorTransactionBody,
 };
 use serde::de::{Error, SeqAccess, Visitor};
@@ -176,6 +176,28 @@ impl Membership {
     /// Returns the randomness that seeds the roles of the next height's epoch, and of the epoch after.
     pub fn get_epoch_randomness(&self) -> [Option<Hash>; 2] {
         self.state.extension.epoch_randomness
+    }
+
+    /// Returns what determines the verification shards of the next height, if it has several.
+    ///
+    /// A set has shards only if a block after the first of protocol version 6 has fixed it, or a
+    /// genesis of that version. The order of a genesis set derives from the ceremony's seed.
+    pub fn get_shard_plan(&self) -> Option<ShardPlan> {
+        let state = &*self.state;
+        let (validator_set, epoch_length) =
+            (&state.validator_sets[1], state.parameters.epoch_length);
+        let epoch = state.height.get_next().0 / epoch_length;
+        let fixing_height = Height((epoch.saturating_sub(1) * epoch_length).saturating_sub(1));
+        let is_sharded = state.upgrade.get_version(state.height) >= 6
+            && (state.version_height == Height(0) || fixing_height > state.version_height);
+        let validator_count = validator_set.len();
+        let shard_count = state.parameters.compute_shard_count(validator_count);
+        let [randomness, _] = state.extension.epoch_randomness;
+        (is_sharded && shard_count > 1).then(|| ShardPlan {
+            validator_count,
+            shard_count,
+            randomness: randomness.unwrap_or(validator_set.get_hash()),
+        })
     }
 
     /// Returns the sample that accepts participation certificates.

@@ -21,9 +21,11 @@ pub struct ExtensionParameter {
 
 impl ExtensionParameter {
     /// Every parameter that this release knows.
-    pub const ALL: &[Self] = &[Self::JUMP_HOLD_LENGTH, Self::SAMPLE_INTERVAL];
+    pub const ALL: &[Self] = &[Self::JUMP_HOLD_LENGTH, Self::MIN_SHARD_SIZE, Self::SAMPLE_INTERVAL];
     /// Number of blocks for which a jump of the timestamp does not count toward the confirmed time.
     pub const JUMP_HOLD_LENGTH: Self = Self { name: "jump_hold_length", range: 1..=1_000_000 };
+    /// Lowest number of validators in one of several verification shards.
+    pub const MIN_SHARD_SIZE: Self = Self { name: "min_shard_size", range: 1..=1_000_000 };
     /// Number of heights between two samples of the commit votes.
     pub const SAMPLE_INTERVAL: Self = Self { name: "sample_interval", range: 1..=10_000 };
 }

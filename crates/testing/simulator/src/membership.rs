@@ -14,14 +14,17 @@ use dervanta_overlay::sort_rows_by_region;
 use dervanta_state::State;
 use dervanta_test_keys::{GroupSecret, IdentityKeys, MemberKeys, Secret, SetKeys};
 use dervanta_types::{
-    ChainId, GroupId, Height, Parameters, Region, RoleCandidates, ValidatorId, View,
-    compute_beacon_message, compute_randomness, select_group_index,
+    ChainId, GroupId, Height, Parameters, Region, RoleCandidates, ShardPlan, Shards, ValidatorId,
+    View, compute_beacon_message, compute_randomness, select_group_index,
 };
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::{Random, SimulationConfig};
+
+/// Number of epochs after which the shards repeat. It is a multiple of the number of sets.
+const SHARD_PERIOD: usize = 6;
 
 /// The validators and groups of a simulation. It holds every key, so it can tell a scenario the
 /// roles of a height in advance.
@@ -31,6 +34,7 @@ pub struct Membership {
     /// Two orders of the validators. Epochs alternate, so positions and neighbours change.
     validator_sets: [Arc<ValidatorSet>; 2],
     topologies: [Arc<Topology>; 2],
+    shards: [Arc<Shards>; SHARD_PERIOD],
     groups: Vec<(Vec<ValidatorId>, Arc<GroupSecret>)>,
     /// The beacons computed so far, by height.
     beacons: Mutex<Vec<Option<BlsSignature>>>,
@@ -39,7 +43,8 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Each group has a majority of validators without a faulty behaviour.
+    /// Each group has a majority of validators without a faulty behaviour, and no shard has a
+    /// majority with one.
     pub(crate) fn generate(
         config: &SimulationConfig,
         chain_id: ChainId,
@@ -77,6 +82,9 @@ impl Membership {
             let members = set.get_ids().iter().map(|&id| (id, get_region(id)));
             Arc::new(Topology::new(members.collect()))
         });
+        let shards = std::array::from_fn(|epoch| {
+            Arc::new(sample_shards(config, validator_sets[epoch % 2].get_ids(), random))
+        });
         let parameters = config.parameters.clone();
         let beacons = Mutex::new(vec![None]);
         Self {
@@ -84,6 +92,7 @@ impl Membership {
             parameters,
             validator_sets,
             topologies,
+            shards,
             groups,
             beacons,
             role_candidates: OnceLock::new(),
@@ -159,6 +168,15 @@ impl Membership {
         &self.validator_sets[self.get_set_index(height)]
     }
 
+    /// Returns the verification shard of `id` at `height`, if it is a validator there.
+    pub fn find_shard(&self, height: Height, id: ValidatorId) -> Option<usize> {
+        Some(self.get_shards(height).get_shard(self.get_validators(height).get_position(id)?))
+    }
+
+    fn get_shards(&self, height: Height) -> &Arc<Shards> {
+        &self.shards[(height.0 / self.parameters.epoch_length) as usize % SHARD_PERIOD]
+    }
+
     fn get_set_index(&self, height: Height) -> usize {
         (height.0 / self.parameters.epoch_length % 2) as usize
     }
@@ -185,6 +203,7 @@ impl Membership {
             parent_validators: self.get_validators(parent_height).clone(),
             parent_group: groups[self.get_group_index(parent_height)].clone(),
             validators: self.get_validators(parent_height.get_next()).clone(),
+            shards: self.get_shards(parent_height.get_next()).clone(),
             epoch_randomness: state.membership.get_epoch_randomness(),
             parent_role_candidates: (self.find_role_candidates(parent_height))
                 .unwrap_or_else(|| state.membership.get_tip_role_candidates()),
@@ -228,6 +247,25 @@ impl Membership {
 
     pub(crate) fn get_randomness(&self, height: Height) -> Hash {
         compute_randomness(&self.chain_id, self.get_beacon(height).as_ref())
+    }
+}
+
+/// Returns shards of `ids` of which none has a majority with a faulty behaviour.
+fn sample_shards(config: &SimulationConfig, ids: &[ValidatorId], random: &mut Random) -> Shards {
+    let (validator_count, shard_count) =
+        (ids.len(), config.parameters.compute_shard_count(ids.len()));
+    let is_faulty = |position: &usize| config.corruptions.contains_key(&ids[*position].to_index());
+    if shard_count == 1 {
+        return Shards::default();
+    }
+    loop {
+        let plan = ShardPlan { validator_count, shard_count, randomness: Hash(random.random()) };
+        let shards = Shards::shuffle_validators(&plan);
+        let sizes = shards.count_signers(0..validator_count);
+        let faulty_counts = shards.count_signers((0..validator_count).filter(is_faulty));
+        if faulty_counts.into_iter().zip(sizes).all(|(count, size)| 2 * count <= size) {
+            return shards;
+        }
     }
 }
 
