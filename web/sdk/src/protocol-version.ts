@@ -4,7 +4,7 @@ import { findRoot } from './schema/market-proofs.js';
 import type { TableRoots } from './schema/proofs.js';
 
 /** The version with which a new chain starts. */
-export const LATEST_PROTOCOL_VERSION = 5;
+export const LATEST_PROTOCOL_VERSION = 6;
 /** The tree has one leaf for each version from 5 that has started. */
 const VERSION_TREE = { rootKind: 3 };
 

@@ -51,7 +51,7 @@ const ROUND_INTERVAL_MS = 1000;
 const VERSION_ROOT_KIND = 3;
 const VECTORS = [
   { version: 4, name: 'ledger-vectors-version-4.jsonl' },
-  { version: 5, name: 'ledger-vectors.jsonl' },
+  { version: 6, name: 'ledger-vectors.jsonl' },
 ].map(({ version, name }) => ({
   version,
   cases: readFileSync(new URL(name, import.meta.url), 'utf8')

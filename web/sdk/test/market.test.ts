@@ -596,7 +596,7 @@ test.each(['edition', 'amount'] as const)(
 );
 
 test('a play is refused once either of two tied items is won', async () => {
-  expect(getProtocolVersion((await client.getState()).value.summary)).toBe(5);
+  expect(getProtocolVersion((await client.getState()).value.summary)).toBe(6);
   const ids = await Promise.all(
     ['Sword', 'Shield'].map((name) => createRecord(seller, { type: 'mint_item', name })),
   );

@@ -219,5 +219,5 @@ pub struct HeightProof {
 }
 
 impl Versioned for Message {
-    const FORMAT_VERSION: u8 = 4;
+    const FORMAT_VERSION: u8 = 5;
 }

@@ -75,6 +75,6 @@ fn start_version(state: &mut State, version: ProtocolVersion) {
         // A state of version 1 is converted when it is loaded, and version 3 changes no record.
         ProtocolVersion::V1 | ProtocolVersion::V2 | ProtocolVersion::V3 => {}
         ProtocolVersion::V4 => state.membership.start_version(state.get_parameters().clone()),
-        ProtocolVersion::V5 => {}
+        ProtocolVersion::V5 | ProtocolVersion::V6 => {}
     }
 }

@@ -19,14 +19,16 @@ pub enum ProtocolVersion {
     V4,
     /// Corrects the rules of version 4, with the same peer messages.
     V5,
+    /// Adds verification shards, with new peer messages.
+    V6,
 }
 
 impl ProtocolVersion {
     /// The version with which a new chain starts.
-    pub const LATEST: Self = Self::V5;
+    pub const LATEST: Self = Self::V6;
 
     /// The first version whose nodes exchange the peer messages of this release.
-    const FIRST_OF_WIRE_VERSION: Self = Self::V4;
+    const FIRST_OF_WIRE_VERSION: Self = Self::V6;
 
     /// Returns the rules of a block whose header states `number`.
     ///
@@ -38,7 +40,8 @@ impl ProtocolVersion {
             2 => Self::V2,
             3 => Self::V3,
             4 => Self::V4,
-            5.. => Self::V5,
+            5 => Self::V5,
+            6.. => Self::V6,
         }
     }
 
@@ -59,8 +62,17 @@ impl ProtocolVersion {
     /// Returns whether a release has proposed `version` after a parent of this version, without a
     /// signal and although the two differ.
     pub fn skips_signal_for(self, version: u32) -> bool {
-        let versions = Self::FIRST_OF_WIRE_VERSION.get_number()..=PROTOCOL_VERSION;
-        self < Self::FIRST_OF_WIRE_VERSION && versions.contains(&version)
+        // Each release of a wire version proposes its latest version after any earlier wire version.
+        [(Self::V4, Self::V5), (Self::FIRST_OF_WIRE_VERSION, Self::LATEST)].into_iter().any(
+            |(first, last)| {
+                self < first && (first.get_number()..=last.get_number()).contains(&version)
+            },
+        )
+    }
+
+    /// Returns whether each validator verifies only its shard's part of the accounts' signatures.
+    pub fn has_verification_shards(self) -> bool {
+        self >= Self::V6
     }
 
     /// Returns whether an activation by signal leaves sampling and the lanes' terms undisturbed,

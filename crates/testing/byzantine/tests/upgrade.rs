@@ -1,4 +1,4 @@
-//! An upgrade to the test-only protocol version 6 on real processes, under load.
+//! An upgrade to the test-only protocol version 7 on real processes, under load.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 
 /// Without a behaviour, it is the production node.
 const OLD_EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta-byzantine");
-const NEW_EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta-version6");
+const NEW_EXECUTABLE: &str = env!("CARGO_BIN_EXE_dervanta-version7");
 const NODE_COUNT: u16 = 4;
 /// The node that is replaced only after the activation.
 const LATE_INDEX: usize = 3;
@@ -28,7 +28,7 @@ async fn get_status(devnet: &Devnet, index: usize) -> StatusResponse {
 /// A restarted node is ready only after a new block, so this also shows that the chain advances.
 async fn replace_node(devnet: &mut Devnet, index: usize, is_signalling: bool) {
     devnet.set_node_executable(index, Path::new(NEW_EXECUTABLE)).unwrap();
-    let flag = is_signalling.then(|| "--signal-version=6".to_owned());
+    let flag = is_signalling.then(|| "--signal-version=7".to_owned());
     devnet.edit_node_command(index, |command| command.extend(flag));
     devnet.restart_node(index).unwrap();
     devnet.wait_until_ready([index], WAIT_TIMEOUT).await.unwrap();
@@ -53,7 +53,7 @@ async fn send_load(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn activates_version_6_while_nodes_are_replaced_one_by_one() {
+async fn activates_version_7_while_nodes_are_replaced_one_by_one() {
     let directory = tempfile::tempdir().unwrap();
     let flags = ChainFlags {
         round_interval: Some(Duration::from_millis(500)),
@@ -81,7 +81,7 @@ async fn activates_version_6_while_nodes_are_replaced_one_by_one() {
     })
     .await;
     assert_eq!((protocol.signal_count, protocol.required_signal_count), (2, 3));
-    assert_eq!((protocol.supported_version, protocol.activation_height), (5, None));
+    assert_eq!((protocol.supported_version, protocol.activation_height), (6, None));
 
     replace_node(&mut devnet, 0, true).await;
     let activation_height = poll_until_some("the schedule", async || {
@@ -91,7 +91,7 @@ async fn activates_version_6_while_nodes_are_replaced_one_by_one() {
     let (index, exit_status) =
         poll_until_some("the old node's exit", async || devnet.reap_nodes().pop()).await;
     assert_eq!((index, exit_status.code()), (LATE_INDEX, Some(1)));
-    let message = format!("protocol version 6 applies at height {activation_height}, but");
+    let message = format!("protocol version 7 applies at height {activation_height}, but");
     let warnings = find_events(&devnet, LATE_INDEX, "version_unsupported");
     assert!(warnings[0].message.contains(&message), "{warnings:?}");
     let count_exits = |devnet: &Devnet| {
@@ -102,7 +102,7 @@ async fn activates_version_6_while_nodes_are_replaced_one_by_one() {
     };
     assert_eq!(count_exits(&devnet), 1);
 
-    poll_until_some("blocks of version 6", async || {
+    poll_until_some("blocks of version 7", async || {
         (get_status(&devnet, 0).await.height.0 > activation_height.0 + 4).then_some(())
     })
     .await;
@@ -110,7 +110,7 @@ async fn activates_version_6_while_nodes_are_replaced_one_by_one() {
     let error = devnet.wait_until_ready([LATE_INDEX], WAIT_TIMEOUT).await.unwrap_err();
     assert_eq!(count_exits(&devnet), 2, "{error}");
     replace_node(&mut devnet, LATE_INDEX, false).await;
-    assert_eq!(get_status(&devnet, LATE_INDEX).await.protocol.version, 6);
+    assert_eq!(get_status(&devnet, LATE_INDEX).await.protocol.version, 7);
 
     is_stopped.store(true, Ordering::Relaxed);
     let outcomes = load.await.unwrap();

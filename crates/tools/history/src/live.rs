@@ -270,10 +270,14 @@ impl History {
     }
 }
 
-/// Applies an upgrade from version 3 or earlier, which starts with a header and needs no signals.
+/// Applies an upgrade of the wire version, which starts with a header and needs no signals.
 fn activate_version(membership: &mut Membership, header: &Header) {
-    if membership.get_upgrade().get_version(header.height) < header.version {
+    let scheduled_version = membership.get_upgrade().get_version(header.height);
+    if scheduled_version < header.version {
         membership.schedule_version(header.version);
-        membership.start_version(membership.get_parameters().clone());
+        // Only version 4 replaces the parameters.
+        if scheduled_version < 4 {
+            membership.start_version(membership.get_parameters().clone());
+        }
     }
 }

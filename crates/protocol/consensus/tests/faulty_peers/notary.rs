@@ -253,19 +253,22 @@ fn view_that_has_timed_out_gets_no_new_share() {
 
 #[test]
 fn fresh_block_of_an_earlier_version_gets_no_share_and_no_prepare_vote() {
-    for (parent_version, version) in
-        (1..5).flat_map(|parent| (parent..=5).map(move |version| (parent, version)))
+    for (parent_version, version) in (1..PROTOCOL_VERSION)
+        .flat_map(|parent| (parent..=PROTOCOL_VERSION).map(move |version| (parent, version)))
     {
         let mut host = Host::start_with(MEMBER_ID, |context| {
-            (context.parent.version, context.version) = (parent_version, 5)
+            (context.parent.version, context.version) = (parent_version, PROTOCOL_VERSION)
         });
         host.poll_after(ROUND_INTERVAL);
         let block_id = host.deliver_proposal(0, |header| header.version = version);
-        assert_eq!(list_shares(&mut host, 3000).len(), usize::from(version == 5));
+        assert_eq!(list_shares(&mut host, 3000).len(), usize::from(version == PROTOCOL_VERSION));
         host.deliver_notarization(block_id);
         host.poll_after(Duration::ZERO);
         // The log also holds a vote that preceded the notarization.
         let vote = SafetyRecord::Vote(create_vote(VoteKind::Prepare(block_id)));
-        assert_eq!(host.replica.get_safety_state().to_records().contains(&vote), version == 5);
+        assert_eq!(
+            host.replica.get_safety_state().to_records().contains(&vote),
+            version == PROTOCOL_VERSION
+        );
     }
 }

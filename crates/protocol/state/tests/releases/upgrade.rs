@@ -1,4 +1,4 @@
-//! Version 5 follows any block of the versions up to 3.
+//! Version 6 follows any block of an earlier version.
 
 use std::sync::Arc;
 
@@ -20,8 +20,9 @@ fn count_unversioned_items(state: &State) -> usize {
 /// Covers the end of an epoch, each phase of a DKG, a key change that is not logged, and a closed draw.
 fn check_upgrade_after_each_height(archive_name: &str) {
     let chain = StoredChain::unpack_fixture(archive_name);
-    let identities = [0, 1, 2, 3].map(|index| chain.load_identity(index));
     let mut source = chain.load_genesis();
+    let validator_count = source.membership.get_validator_set(Height(1)).len();
+    let identities = Vec::from_iter((0..validator_count).map(|index| chain.load_identity(index)));
     let total_coins = source.ledger.compute_total_coins();
     let (mut checkpoints, mut settlement_count) = (Vec::new(), 0);
     for height in (1..=chain.get_tip_height()).map(Height) {
@@ -33,8 +34,10 @@ fn check_upgrade_after_each_height(archive_name: &str) {
         Arc::make_mut(&mut block.block.header).beacon = stored_block.block.header.beacon;
         state.check_header(&block.block.header).unwrap();
         state.execute_block(&block);
-        assert_eq!(state.tip.version, 5);
-        assert_eq!(count_unversioned_items(&state), 0);
+        assert_eq!(state.tip.version, 6);
+        let has_versions = ProtocolVersion::from_number(source.tip.version).has_record_versions();
+        let expected_count = if has_versions { count_unversioned_items(&source) } else { 0 };
+        assert!(count_unversioned_items(&state) <= expected_count);
         source.check_header(&stored_block.block.header).unwrap();
         // The choice between the two versions can follow the beacon, so it must not affect a winner.
         for settled in source.execute_block(&stored_block).executed_block.results.settled_draws {
@@ -87,6 +90,16 @@ fn upgrade_from_version_3_after_any_height_keeps_coins_winners_and_key_paths() {
 }
 
 #[test]
+fn upgrade_from_version_4_after_any_height_keeps_coins_winners_and_key_paths() {
+    check_upgrade_after_each_height("version-4/devnet.tar.xz");
+}
+
+#[test]
+fn upgrade_from_version_5_after_any_height_keeps_coins_winners_and_key_paths() {
+    check_upgrade_after_each_height("version-5/devnet.tar.xz");
+}
+
+#[test]
 fn stored_blocks_replay_to_the_same_roots_and_results() {
     for (archive_name, expected_tip) in [
         ("version-1/devnet.tar.gz", (1, 55)),
@@ -95,6 +108,9 @@ fn stored_blocks_replay_to_the_same_roots_and_results() {
         ("version-3/devnet.tar.xz", (3, 83)),
         ("version-4/devnet.tar.xz", (4, 150)),
         ("version-4/signal-devnet.tar.xz", (4, 9)),
+        ("version-5/devnet.tar.xz", (5, 159)),
+        ("version-5/scheduled-devnet.tar.xz", (4, 13)),
+        ("version-5/busy-devnet.tar.xz", (5, 38)),
     ] {
         let chain = StoredChain::unpack_fixture(archive_name);
         let tip = chain.replay_blocks(chain.load_genesis()).tip;
@@ -103,7 +119,7 @@ fn stored_blocks_replay_to_the_same_roots_and_results() {
 }
 
 fn list_valid_versions(state: &State) -> Vec<u32> {
-    Vec::from_iter((0..8).filter(|&version| {
+    Vec::from_iter((0..9).filter(|&version| {
         let result = state.check_header(&create_empty_block(state, version).block.header);
         !matches!(result, Err(HeaderError::Mismatch { field: "version", .. }))
     }))
@@ -112,11 +128,11 @@ fn list_valid_versions(state: &State) -> Vec<u32> {
 #[test]
 fn refuses_a_version_that_falls_or_is_not_scheduled() {
     let mut state = StoredChain::unpack_fixture("version-1/devnet.tar.gz").load_genesis();
-    assert_eq!(list_valid_versions(&state), [1, 2, 4, 5]);
+    assert_eq!(list_valid_versions(&state), [1, 2, 4, 5, 6]);
     state.execute_block(&create_empty_block(&state, 2));
-    assert_eq!(list_valid_versions(&state), [2, 4, 5]);
+    assert_eq!(list_valid_versions(&state), [2, 4, 5, 6]);
     execute_empty_block(&mut state);
-    assert_eq!(list_valid_versions(&state), [5]);
+    assert_eq!(list_valid_versions(&state), [6]);
 }
 
 #[test]
@@ -126,13 +142,13 @@ fn upgrade_before_at_and_after_a_scheduled_version_3_replaces_that_schedule() {
     let mut source = chain.replay_blocks(chain.load_genesis());
     for height in source.tip.height.0 + 1..=ACTIVATION_HEIGHT + 1 {
         let scheduled_version = if height < ACTIVATION_HEIGHT { 2 } else { 3 };
-        assert_eq!(list_valid_versions(&source), [scheduled_version, 4, 5]);
+        assert_eq!(list_valid_versions(&source), [scheduled_version, 4, 5, 6]);
         let mut state = source.clone();
         let events =
             state.execute_block(&create_empty_block(&source, source.get_next_version())).events;
-        assert!(events.contains(&Event::VersionStarted { version: 5 }), "{events:?}");
+        assert!(events.contains(&Event::VersionStarted { version: 6 }), "{events:?}");
         for _ in 0..ACTIVATION_HEIGHT {
-            assert_eq!(list_valid_versions(&state), [5]);
+            assert_eq!(list_valid_versions(&state), [6]);
             assert_eq!(state.membership.count_signals(), 0);
             assert_eq!(state.membership.get_upgrade().get_activation_height(), None);
             execute_empty_block(&mut state);
@@ -142,19 +158,43 @@ fn upgrade_before_at_and_after_a_scheduled_version_3_replaces_that_schedule() {
 }
 
 #[test]
-fn chain_of_version_4_keeps_it_until_the_scheduled_height_and_keeps_its_item_versions() {
-    let chain = StoredChain::unpack_fixture("version-4/signal-devnet.tar.xz");
-    let mut state = chain.replay_blocks(chain.load_genesis());
+fn upgrade_before_at_and_after_a_scheduled_version_5_keeps_item_versions_and_sampling() {
+    let chain = StoredChain::unpack_fixture("version-5/scheduled-devnet.tar.xz");
+    let mut source = chain.replay_blocks(chain.load_genesis());
+    let activation_height = source.membership.get_upgrade().get_activation_height().unwrap().0;
     let (item_count, version_height) =
-        (count_unversioned_items(&state), state.membership.get_version_height());
+        (count_unversioned_items(&source), source.membership.get_version_height());
     assert!(item_count > 0 && version_height > Height(0));
-    execute_empty_block(&mut state);
-    assert_eq!(list_valid_versions(&state), [4]);
+    assert!(source.tip.height.0 + 1 < activation_height);
+    for height in source.tip.height.0 + 1..=activation_height + 1 {
+        let scheduled_version = if height < activation_height { 4 } else { 5 };
+        assert_eq!(list_valid_versions(&source), [scheduled_version, 6]);
+        let mut state = source.clone();
+        for _ in height..=activation_height + 1 {
+            execute_empty_block(&mut state);
+            assert_eq!(list_valid_versions(&state), [6]);
+            assert_eq!(state.membership.get_upgrade().get_activation_height(), None);
+        }
+        assert_eq!(count_unversioned_items(&state), item_count);
+        assert_eq!(state.membership.get_version_height(), version_height);
+        source.execute_block(&create_empty_block(&source, scheduled_version));
+    }
+}
 
-    state.membership.schedule_version(5);
-    assert_eq!(list_valid_versions(&state), [5]);
-    execute_empty_block(&mut state);
-    assert_eq!(list_valid_versions(&state), [5]);
-    assert_eq!(count_unversioned_items(&state), item_count);
-    assert_eq!(state.membership.get_version_height(), version_height);
+/// Whoever knows the beacon can choose between a prepared block and a fresh one.
+#[test]
+fn pending_plays_of_version_5_have_the_same_results_in_a_block_of_either_version() {
+    let chain = StoredChain::unpack_fixture("version-5/busy-devnet.tar.xz");
+    let source = chain.replay_blocks(chain.load_genesis());
+    assert!(source.ledger.iter_pending_plays().count() > 0);
+    let [old_ledger, new_ledger] = [5, 6].map(|version| {
+        let mut state = source.clone();
+        state.execute_block(&create_empty_block(&source, version));
+        assert_eq!(state.ledger.iter_pending_plays().count(), 0);
+        let results =
+            RootKind::SETTLED_PLAYS.find_root(state.summary.as_ref().unwrap().get_roots());
+        assert!(results.leaf_count > 0);
+        (results, state.ledger.get_table(TableId(0)), state.ledger.get_account(AccountId(3)))
+    });
+    assert_eq!(new_ledger, old_ledger);
 }

@@ -26,3 +26,4 @@ mod version1;
 mod version2;
 mod version3;
 mod version4;
+mod version5;

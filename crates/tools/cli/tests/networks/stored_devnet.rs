@@ -9,7 +9,7 @@ use std::time::Duration;
 use dervanta_client::NodeClient;
 use dervanta_devnet::testing::poll_with_timeout;
 use dervanta_devnet::{Devnet, DevnetOptions};
-use dervanta_types::Height;
+use dervanta_types::{Height, PROTOCOL_VERSION};
 use serde_json::Value;
 
 use crate::support::Workspace;
@@ -54,9 +54,9 @@ impl StoredDevnet {
     }
 
     /// Checks that every node holds the same last block of `version` and the same block after it,
-    /// which has version 5 unless the chain needs a signal for that.
+    /// which has the latest version.
     pub async fn assert_upgrade_after(&self, height: Height, version: u32) {
-        let (mut block_ids, next_version) = (Vec::new(), if version == 4 { 4 } else { 5 });
+        let mut block_ids = Vec::new();
         for node in &self.devnet.get_manifest().nodes {
             let client = NodeClient::new(&node.api_url);
             let parent = client.get_block(height).await.unwrap();
@@ -65,10 +65,10 @@ impl StoredDevnet {
             block_ids.push(block.block_id);
             assert_eq!(
                 [parent, block].map(|block| block.header.unwrap().version),
-                [version, next_version]
+                [version, PROTOCOL_VERSION]
             );
         }
-        assert_eq!(block_ids, [block_ids[0]; 4]);
+        assert_eq!(block_ids, vec![block_ids[0]; block_ids.len()]);
     }
 
     #[track_caller]

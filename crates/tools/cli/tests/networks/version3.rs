@@ -89,7 +89,7 @@ async fn replaces_a_scheduled_version_3_without_one_validator() {
     assert_eq!(find_events(&chain.devnet, 1, "signal_missing"), []);
     let node = connect_node(&chain.devnet, 0);
     let protocol = node.get_status().await.unwrap().protocol;
-    assert_eq!((protocol.version, protocol.signal_count, protocol.activation_height), (5, 0, None));
+    assert_eq!((protocol.version, protocol.signal_count, protocol.activation_height), (6, 0, None));
     let send_command = supersede_recovery_key(&chain.workspace, 1);
 
     // Node 1 restarts from a snapshot with a key history, and the quorum then needs the lagging node.
@@ -106,12 +106,12 @@ async fn replaces_a_scheduled_version_3_without_one_validator() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn new_chain_has_version_5_from_its_first_block() {
+async fn new_chain_has_version_6_from_its_first_block() {
     let workspace = Workspace::new();
     let executable = env!("CARGO_BIN_EXE_dervanta");
     let options = create_test_options(&workspace.get_path(""), executable, ChainFlags::default());
     let devnet = Devnet::start(&options).await.unwrap();
     let block = connect_node(&devnet, 0).get_block(Height(1)).await.unwrap();
-    assert_eq!(block.header.unwrap().version, 5);
+    assert_eq!(block.header.unwrap().version, 6);
     assert_eq!(find_events(&devnet, 0, "signal_missing"), []);
 }

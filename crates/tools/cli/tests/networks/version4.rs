@@ -7,7 +7,6 @@ use std::ops::Range;
 use dervanta_client::NodeClient;
 use dervanta_devnet::testing::{find_events, poll_until_some};
 use dervanta_types::Height;
-use dervanta_types::api::StatusResponse;
 use dervanta_types::marketplace::PrizeEntry;
 use serde_json::{Value, json};
 
@@ -18,14 +17,14 @@ use crate::version2::{
 };
 
 const PORTS: Range<u16> = 18_721..18_733;
-const SIGNAL_PORTS: Range<u16> = 18_741..18_753;
+pub const SIGNAL_PORTS: Range<u16> = 18_741..18_753;
 /// Nodes 1 and 2 have executed this block.
 const LAST_STORED_HEIGHT: Height = Height(151);
 const LAST_PUBLISHED_HEIGHT: u64 = 128;
 const SWAP_HEIGHT: u64 = 14;
 
 /// Without its expiry, a node searches only the newest blocks for a receipt.
-fn read_answers_with_expiries(chain: &StoredDevnet) -> Vec<Value> {
+pub fn read_answers_with_expiries(chain: &StoredDevnet) -> Vec<Value> {
     let mut answers = read_answers(chain, "answers.jsonl");
     for receipt in read_answers(chain, "receipts.jsonl") {
         let path = format!("/v1/receipts/{}", receipt["id"].as_str().unwrap());
@@ -34,7 +33,6 @@ fn read_answers_with_expiries(chain: &StoredDevnet) -> Vec<Value> {
     }
     // The release's answers for the oldest receipts had that limit too.
     answers.retain(|answer| answer["body"]["results"][0]["status"] != "unknown");
-    add_play_prizes(&mut answers);
     answers
 }
 
@@ -103,85 +101,59 @@ fn check_market(chain: &StoredDevnet) {
     }
 }
 
-#[tokio::test]
-async fn continues_from_different_tips_with_every_stored_format() {
-    let mut chain = StoredDevnet::open_archive(4, "devnet.tar.xz", PORTS).await;
-    let chain_id = chain.devnet.get_manifest().chain_id;
-    let report = chain.workspace.run_command(&format!(
-        "history verify devnet/history --chain-id {chain_id} --checkpoint-directory verifier"
-    ));
+/// Starts every node of the `devnet.tar.xz` of `version`, and uses each of its files.
+pub async fn check_stored_formats(
+    chain: &mut StoredDevnet,
+    version: u32,
+    answers: Vec<Value>,
+    last_stored_height: Height,
+) {
+    let manifest = chain.devnet.get_manifest();
+    let (chain_id, node_count) = (manifest.chain_id, manifest.nodes.len());
+    let report = chain.workspace.run_command(&format_history_command(chain));
     assert_eq!(report["last_height"], LAST_PUBLISHED_HEIGHT);
 
     // Node 1 replays every block, and each header holds the roots that the release computed.
     fs::remove_dir_all(chain.workspace.get_path("devnet/nodes/1/data/snapshots")).unwrap();
-    chain.start_nodes(0..4).await;
-    chain.assert_upgrade_after(LAST_STORED_HEIGHT, 4).await;
-    compare_recorded_answers(&chain, read_answers_with_expiries(&chain)).await;
+    chain.start_nodes(0..node_count).await;
+    chain.assert_upgrade_after(last_stored_height, version).await;
+    compare_recorded_answers(chain, answers).await;
     for event in ["history_created", "history_damaged", "history_gap"] {
         assert_eq!(find_events(&chain.devnet, 0, event), [], "{event}");
     }
-    check_receipts(&chain);
-    check_proofs_and_checkpoints(&chain, &format!("checkpoints/{chain_id}"));
-    check_market(&chain);
-    check_wallets_and_transaction_files(&chain, SWAP_HEIGHT);
+    check_receipts(chain);
+    check_proofs_and_checkpoints(chain, &format!("checkpoints/{chain_id}"));
+    check_market(chain);
+    check_wallets_and_transaction_files(chain, SWAP_HEIGHT);
 }
 
-fn connect_node(chain: &StoredDevnet, index: usize) -> NodeClient {
-    NodeClient::new(&chain.devnet.get_manifest().nodes[index].api_url)
+#[tokio::test]
+async fn continues_from_different_tips_with_every_stored_format() {
+    let mut chain = StoredDevnet::open_archive(4, "devnet.tar.xz", PORTS).await;
+    let mut answers = read_answers_with_expiries(&chain);
+    add_play_prizes(&mut answers);
+    check_stored_formats(&mut chain, 4, answers, LAST_STORED_HEIGHT).await;
 }
 
-async fn get_status(chain: &StoredDevnet, index: usize) -> StatusResponse {
-    connect_node(chain, index).get_status().await.unwrap()
+fn format_history_command(chain: &StoredDevnet) -> String {
+    let chain_id = chain.devnet.get_manifest().chain_id;
+    format!("history verify devnet/history --chain-id {chain_id} --checkpoint-directory verifier")
 }
 
-/// Returns the height at which node 0 logs the event `name`.
-async fn wait_for_event_height(chain: &StoredDevnet, name: &str) -> Height {
-    let event = poll_until_some(name, async || find_events(&chain.devnet, 0, name).pop()).await;
-    event.get_field("height").unwrap()
+/// Returns the height of the first block of version 6, which node 0 has executed since its start.
+pub async fn wait_for_activation(chain: &StoredDevnet) -> Height {
+    let event = poll_until_some("version 6", async || {
+        let mut events = find_events(&chain.devnet, 0, "version_started").into_iter();
+        events.find(|event| event.get_field::<u32>("version").unwrap() == 6)
+    });
+    event.await.get_field("height").unwrap()
 }
 
-/// Buys a play with the scoped key, and returns its height. The command verifies the result.
-fn buy_play(chain: &StoredDevnet) -> Height {
-    let play = chain.run_command(
+/// Uses the records and the signed transactions of `signal-devnet.tar.xz` after `activation_height`.
+pub fn check_records_and_signatures(chain: &StoredDevnet, activation_height: Height) {
+    for arguments in [
         "prize-table play 0 --total 5 --min-top-prizes 1 --grant 0 \
          --wallet devnet/wallets/scoped.json",
-    );
-    assert_eq!(play["status"], "applied");
-    Height(play["height"].as_u64().unwrap())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn activates_version_5_by_signal_and_keeps_records_and_signatures() {
-    let mut chain = StoredDevnet::open_archive(4, "signal-devnet.tar.xz", SIGNAL_PORTS).await;
-    chain.start_nodes(0..4).await;
-    let protocol = get_status(&chain, 0).await.protocol;
-    assert_eq!((protocol.version, protocol.supported_version), (4, 5));
-    assert_eq!((protocol.signal_count, protocol.activation_height), (0, None));
-    let old_play_height = buy_play(&chain);
-
-    for index in 0..3 {
-        chain.devnet.edit_node_command(index, |command| command.push("--signal-version=5".into()));
-        chain.start_nodes([index]).await;
-    }
-    wait_for_event_height(&chain, "version_scheduled").await;
-    // Node 3 has not signalled, and learns of the activation from its peers.
-    chain.devnet.kill_node(3);
-    while get_status(&chain, 0).await.protocol.version < 5 {
-        buy_play(&chain);
-    }
-    let activation_height = wait_for_event_height(&chain, "version_started").await;
-    buy_play(&chain);
-    chain.start_nodes([3]).await;
-    chain.devnet.kill_node(2);
-
-    let last_old_height = activation_height.get_previous().unwrap();
-    for (height, version) in [(last_old_height, 4), (activation_height, 5)] {
-        let block = connect_node(&chain, 0).get_block(height).await.unwrap();
-        assert_eq!(block.header.unwrap().version, version);
-    }
-    assert_eq!(get_status(&chain, 3).await.protocol.version, 5);
-    chain.run_command(&format!("prize-table verify {old_play_height} 0"));
-    for arguments in [
         "transaction send devnet/acceptance.json",
         "transaction send devnet/transfer.json",
         "item buy 2 --price 25 --wallet devnet/wallets/account-1.json",
@@ -190,15 +162,30 @@ async fn activates_version_5_by_signal_and_keeps_records_and_signatures() {
         assert_eq!(chain.run_command(arguments)["status"], "applied", "{arguments}");
     }
     chain.workspace.wait_for_result(&format!("draw verify 0 {DEVNET}"), |_| true);
-
-    let chain_id = chain.devnet.get_manifest().chain_id;
-    chain.workspace.wait_for_result(
-        &format!(
-            "history verify devnet/history --chain-id {chain_id} --checkpoint-directory verifier"
-        ),
-        |report| report["last_height"].as_u64() > Some(activation_height.0),
-    );
+    chain.workspace.wait_for_result(&format_history_command(chain), |report| {
+        report["last_height"].as_u64() > Some(activation_height.0)
+    });
     for index in 0..4 {
         assert_eq!(find_events(&chain.devnet, index, "peer_banned"), []);
     }
+}
+
+/// Upgrades a chain of version 4 without node 3, which the quorum needs later.
+pub async fn check_upgrade_without_one_validator(chain: &mut StoredDevnet) {
+    chain.start_nodes(0..3).await;
+    let activation_height = wait_for_activation(chain).await;
+    chain.start_nodes([3]).await;
+    chain.assert_upgrade_after(activation_height.get_previous().unwrap(), 4).await;
+    chain.devnet.kill_node(2);
+    let node = NodeClient::new(&chain.devnet.get_manifest().nodes[3].api_url);
+    let protocol = node.get_status().await.unwrap().protocol;
+    assert_eq!((protocol.version, protocol.signal_count, protocol.activation_height), (6, 0, None));
+    assert_eq!(find_events(&chain.devnet, 0, "signal_missing"), []);
+    check_records_and_signatures(chain, activation_height);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn activates_version_6_without_a_signal_and_keeps_records_and_signatures() {
+    let mut chain = StoredDevnet::open_archive(4, "signal-devnet.tar.xz", SIGNAL_PORTS).await;
+    check_upgrade_without_one_validator(&mut chain).await;
 }

@@ -41,7 +41,7 @@ fn matches_committed_vectors() {
 
 #[test]
 fn matches_committed_ledger_vectors() {
-    check_file("ledger-vectors.jsonl", &ledger::format_cases(ProtocolVersion::V5));
+    check_file("ledger-vectors.jsonl", &ledger::format_cases(ProtocolVersion::LATEST));
 }
 
 #[test]
