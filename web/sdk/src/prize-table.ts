@@ -1,6 +1,5 @@
 /** What follows from a prize table's record: its odds, and the operation that plays it. */
 
-import { LATEST_PROTOCOL_VERSION } from './protocol-version.js';
 import { checkArgument } from './schema/codec.js';
 import type { Prize } from './schema/draw.js';
 import { COIN, PLAY_COUNT, type PrizeTable, type TablePrize } from './schema/market.js';
@@ -52,8 +51,8 @@ export function countUnsoldPlays({
     : Infinity;
 }
 
-/** Returns whether `minStock` needs protocol version 5, since it includes the ties of its outcome. */
-export function coversTies({ outcomeIndex }: MinStock): boolean {
+/** Returns whether `minStock` includes the ties of its outcome. */
+function coversTies({ outcomeIndex }: MinStock): boolean {
   return outcomeIndex >= TIES_FLAG;
 }
 
@@ -66,32 +65,19 @@ export function listProtectedOutcomes({ terms }: TableStock, minStock: MinStock)
   );
 }
 
-/** Returns the stock that a block of `protocolVersion` compares with `minStock.count`. */
-export function sumStock(table: TableStock, minStock: MinStock, protocolVersion: number): number {
-  if (coversTies(minStock) && protocolVersion < 5) return 0;
+/** Returns the stock that a block compares with `minStock.count`. */
+export function sumStock(table: TableStock, minStock: MinStock): number {
   return listProtectedOutcomes(table, minStock).reduce(
     (sum, index) => sum + (table.remainingCounts[index] ?? 0),
     0,
   );
 }
 
-/** Reduces `minStock` to its named outcome. One that the stock misses already stays, and fails. */
-export function removeTies(table: TableStock, minStock: MinStock): MinStock {
-  const margin = sumStock(table, minStock, LATEST_PROTOCOL_VERSION) - minStock.count;
-  if (margin < 0) return minStock;
-  const outcomeIndex = minStock.outcomeIndex % TIES_FLAG;
-  return { outcomeIndex, count: Math.max((table.remainingCounts[outcomeIndex] ?? 0) - margin, 0) };
-}
-
 /**
  * Returns the stock of the top prizes of a series: the remaining prizes with the lowest initial count. Of
- * the amounts of one asset only the largest counts, so a rare small one cannot displace it. Before
- * `protocolVersion` 5, the result covers only the first of several.
+ * the amounts of one asset only the largest counts, so a rare small one cannot displace it.
  */
-export function findTopPrizeStock(
-  table: TableStock,
-  protocolVersion = LATEST_PROTOCOL_VERSION,
-): MinStock | null {
+export function findTopPrizeStock(table: TableStock): MinStock | null {
   const { terms, remainingCounts } = table;
   const stock = terms.outcomes
     .map((outcome, outcomeIndex) => ({
@@ -110,17 +96,15 @@ export function findTopPrizeStock(
     .filter(({ prize }) => !isExceeded(prize))
     .sort((left, right) => left.weight - right.weight);
   if (!top) return null;
-  if (next?.weight !== top.weight || protocolVersion < 5)
-    return { outcomeIndex: top.outcomeIndex, count: top.count };
+  if (next?.weight !== top.weight) return { outcomeIndex: top.outcomeIndex, count: top.count };
   const outcomeIndex = top.outcomeIndex + TIES_FLAG;
-  const count = sumStock(table, { outcomeIndex, count: 0 }, protocolVersion);
+  const count = sumStock(table, { outcomeIndex, count: 0 });
   return { outcomeIndex, count: Math.min(count, MAX_STOCK_COUNT) };
 }
 
 /**
  * Returns the purchase of `count` plays of the table `id` for `recipient`. `table` is the record that the
- * player has seen: in a series, the purchase fails if a top prize has been won since. While a chain has
- * protocol version 4, a client that signs it reduces a bound over tied prizes to the first of them.
+ * player has seen: in a series, the purchase fails if a top prize has been won since.
  */
 export function buildPlay(
   id: number,

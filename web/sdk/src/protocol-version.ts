@@ -1,4 +1,4 @@
-/** The protocol version of a verified state, which selects the rules that the SDK predicts. */
+/** The protocol version of a verified state. */
 
 import { findRoot } from './schema/market-proofs.js';
 import type { TableRoots } from './schema/proofs.js';

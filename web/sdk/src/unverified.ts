@@ -1,7 +1,6 @@
 /** Reads whose answers have no proof. */
 
 import type { ChainView } from './chain-view.js';
-import { ResponseError } from './errors.js';
 import type { Endpoints, ReadOptions } from './network/endpoints.js';
 import { NodeClient, type NodeRequest } from './network/node-client.js';
 import {
@@ -80,9 +79,6 @@ import {
 } from './schema/api.js';
 import type { CallOptions } from './timing.js';
 import { checkOptions, copyOptions } from './unknown-keys.js';
-
-/** A node of an earlier release refuses the parameters of `recentQuery`, and is asked without them. */
-type ListRequest = NodeRequest & { recentQuery?: NodeRequest['query'] };
 
 const PAGE_SIZE = defineInteger(1, MAX_PAGE_SIZE);
 const LISTING_FILTER = defineRecord({
@@ -249,7 +245,7 @@ export class UnverifiedReader {
 
   /** Lists the transactions and prizes of `account`, newest first. */
   listAccountHistory(account: number, options: HistoryOptions = {}): PagedList<HistoryEntry> {
-    const request = { ...getAccountRequest(account, 'history'), recentQuery: { returns: true } };
+    const request = { ...getAccountRequest(account, 'history'), query: { returns: true } };
     return this.#createHistoryList(HISTORY_ENTRY, request, options);
   }
 
@@ -394,7 +390,7 @@ export class UnverifiedReader {
 
   #createList<T>(
     entry: Parser<T>,
-    { path, query, recentQuery }: ListRequest,
+    { path, query }: NodeRequest,
     { limit, signal }: ListOptions,
     needsIndex = true,
     defineParser = definePage,
@@ -403,7 +399,6 @@ export class UnverifiedReader {
     return new PagedList((cursor, minHeight = 0) => {
       const request = {
         path,
-        recentQuery,
         query: { ...query, limit, cursor: cursor ?? undefined },
       };
       return this.#readCurrent(
@@ -417,19 +412,20 @@ export class UnverifiedReader {
 
   #createHistoryList<T>(
     entry: Parser<T>,
-    request: ListRequest,
+    request: NodeRequest,
     options: HistoryOptions,
   ): PagedList<T> {
     checkOptions(options, { limit: true, fromHeight: true });
     const { fromHeight } = options;
     if (fromHeight !== undefined) checkArgument('fromHeight', U53, fromHeight);
-    return this.#createList(entry, { ...request, query: { from_height: fromHeight } }, options);
+    const query = { ...request.query, from_height: fromHeight };
+    return this.#createList(entry, { ...request, query }, options);
   }
 
   /** Reads current state, from at least the highest verified height and `minHeight`. */
   #readCurrent<T>(
     parser: Parser<T>,
-    { path, query, recentQuery }: ListRequest,
+    { path, query }: NodeRequest,
     options: ReadOptions,
     minHeight = 0,
   ) {
@@ -437,18 +433,7 @@ export class UnverifiedReader {
     return this.endpoints.readWithFailover((node, signal) => {
       const readQuery = this.view.getReadQuery();
       readQuery.min_height = Math.max(readQuery.min_height, minHeight);
-      const fetchAnswer = (furtherQuery?: NodeRequest['query']) =>
-        node.fetchJson(
-          parser,
-          { path, query: { ...query, ...readQuery, ...furtherQuery } },
-          signal,
-        );
-      if (!recentQuery) return fetchAnswer();
-      return fetchAnswer(recentQuery).catch((error: unknown) => {
-        if (error instanceof ResponseError && error.code === 'invalid_request')
-          return fetchAnswer();
-        throw error;
-      });
+      return node.fetchJson(parser, { path, query: { ...query, ...readQuery } }, signal);
     }, options);
   }
 

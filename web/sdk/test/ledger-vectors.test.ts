@@ -31,8 +31,6 @@ interface Changes {
 }
 
 interface LedgerCase {
-  /** The protocol version, which the name of the file states. */
-  version: number;
   transaction: string;
   /** The first operation as the API serves it, if it uses the market. */
   operation?: unknown;
@@ -48,17 +46,10 @@ interface LedgerCase {
 }
 
 const ROUND_INTERVAL_MS = 1000;
-const VERSION_ROOT_KIND = 3;
-const VECTORS = [
-  { version: 4, name: 'ledger-vectors-version-4.jsonl' },
-  { version: 6, name: 'ledger-vectors.jsonl' },
-].map(({ version, name }) => ({
-  version,
-  cases: readFileSync(new URL(name, import.meta.url), 'utf8')
-    .trim()
-    .split('\n')
-    .map((line) => parseJson({ parse: (json) => ({ ...(json as LedgerCase), version }) }, line)),
-}));
+const cases = readFileSync(new URL('ledger-vectors.jsonl', import.meta.url), 'utf8')
+  .trim()
+  .split('\n')
+  .map((line) => parseJson({ parse: (json) => json as LedgerCase }, line));
 
 function findRecord<R>(
   { records }: LedgerCase,
@@ -70,7 +61,7 @@ function findRecord<R>(
 }
 
 function createReader(ledgerCase: LedgerCase): Reader {
-  const { height, prices, version } = ledgerCase;
+  const { height, prices } = ledgerCase;
   const [spaceUnit, stateByte] = prices.map(BigInt);
   const context = {
     height,
@@ -78,13 +69,9 @@ function createReader(ledgerCase: LedgerCase): Reader {
     confirmedTimeMs: height * ROUND_INTERVAL_MS,
     roundIntervalMs: ROUND_INTERVAL_MS,
     extension: {
-      roots: [
-        { kind: MARKET_TABLES.grant.rootKind, root: { leafCount: ledgerCase.grant_count } },
-        ...(version > 4 ? [{ kind: VERSION_ROOT_KIND, root: { leafCount: version - 4 } }] : []),
-      ],
+      roots: [{ kind: MARKET_TABLES.grant.rootKind, root: { leafCount: ledgerCase.grant_count } }],
     },
     prices: { spaceUnit, stateByte },
-    protocolVersion: version,
   };
   const lookUpRecord = <R>(table: Table<R> | MarketTable<R>, id: number) =>
     Promise.resolve({ record: findRecord(ledgerCase, table, id) });
@@ -136,57 +123,48 @@ function describeEffect(effect: AccountEffect, findOwnItem: (id: unknown) => Ite
   };
 }
 
-test.each(VECTORS)(
-  'predicts the outcome of each transaction, in version $version',
-  async ({ cases }) => {
-    for (const ledgerCase of cases) {
-      const { body } = decodeTransaction(ledgerCase.transaction);
-      const scope = { checkKey: () => true, isSimulated: true };
-      const failure = await predictFailure(createReader(ledgerCase), body, scope, {});
-      // A receipt has the index of an operation only if there are several.
-      const index = describeBody(body).steps.length > 1 ? failure?.operationIndex : null;
-      expect(failure ? [failure.code, index] : null, ledgerCase.transaction).toEqual(
-        ledgerCase.failure,
-      );
-    }
-    expect(new Set(cases.map(({ failure }) => failure?.[0])).size).toBeGreaterThan(33);
-  },
-);
+test('predicts the outcome of each transaction', async () => {
+  for (const ledgerCase of cases) {
+    const { body } = decodeTransaction(ledgerCase.transaction);
+    const scope = { checkKey: () => true, isSimulated: true };
+    const failure = await predictFailure(createReader(ledgerCase), body, scope, {});
+    // A receipt has the index of an operation only if there are several.
+    const index = describeBody(body).steps.length > 1 ? failure?.operationIndex : null;
+    expect(failure ? [failure.code, index] : null, ledgerCase.transaction).toEqual(
+      ledgerCase.failure,
+    );
+  }
+  expect(new Set(cases.map(({ failure }) => failure?.[0])).size).toBeGreaterThan(33);
+});
 
-test.each(VECTORS)(
-  'accepts the form of each transaction, and parses its JSON, in version $version',
-  ({ cases }) => {
-    for (const { transaction, operation: json } of cases) {
-      const { body } = decodeTransaction(transaction);
-      expect(findFormError(body), transaction).toBeUndefined();
-      if (json) expect(OPERATION.parse(json)).toEqual(body.operation);
-    }
-  },
-);
+test('accepts the form of each transaction, and parses its JSON', () => {
+  for (const { transaction, operation: json } of cases) {
+    const { body } = decodeTransaction(transaction);
+    expect(findFormError(body), transaction).toBeUndefined();
+    if (json) expect(OPERATION.parse(json)).toEqual(body.operation);
+  }
+});
 
-test.each(VECTORS)(
-  'quotes the fee that each applied transaction pays, in version $version',
-  async ({ cases }) => {
-    for (const ledgerCase of cases.filter(({ failure }) => !failure)) {
-      const [{ body }, reader] = [
-        decodeTransaction(ledgerCase.transaction),
-        createReader(ledgerCase),
-      ];
-      const { fee, maxFee } = quoteBody(
-        body,
-        await reader.getRecentContext({}),
-        await fetchPurchasedDraws(reader, body, {}),
-        await predictMeteredBytes(reader, body, {}),
-      );
-      // A quote assumes the default maximum fee, whose encoding can be shorter by less than a unit of space.
-      const isSameSize =
-        Math.ceil(measureTransaction(body) / 64) ===
-        Math.ceil(measureTransaction({ ...body, maxFee }) / 64);
-      if (isSameSize) expect(String(fee), ledgerCase.transaction).toBe(ledgerCase.fee);
-      expect(maxFee).toBeGreaterThanOrEqual(BigInt(ledgerCase.fee));
-    }
-  },
-);
+test('quotes the fee that each applied transaction pays', async () => {
+  for (const ledgerCase of cases.filter(({ failure }) => !failure)) {
+    const [{ body }, reader] = [
+      decodeTransaction(ledgerCase.transaction),
+      createReader(ledgerCase),
+    ];
+    const { fee, maxFee } = quoteBody(
+      body,
+      await reader.getRecentContext({}),
+      await fetchPurchasedDraws(reader, body, {}),
+      await predictMeteredBytes(reader, body, {}),
+    );
+    // A quote assumes the default maximum fee, whose encoding can be shorter by less than a unit of space.
+    const isSameSize =
+      Math.ceil(measureTransaction(body) / 64) ===
+      Math.ceil(measureTransaction({ ...body, maxFee }) / 64);
+    if (isSameSize) expect(String(fee), ledgerCase.transaction).toBe(ledgerCase.fee);
+    expect(maxFee).toBeGreaterThanOrEqual(BigInt(ledgerCase.fee));
+  }
+});
 
 /**
  * Returns the ledger's `changes` after the worst that others can do first: each seller lists again without
@@ -234,43 +212,40 @@ function removeUnboundCredits(ledgerCase: LedgerCase, account: number, changes: 
   };
 }
 
-test.each(VECTORS)(
-  'shows each signer what the ledger then does, less what others can still remove, in version $version',
-  async ({ cases }) => {
-    let effectCount = 0;
-    for (const ledgerCase of cases) {
-      const { body } = decodeTransaction(ledgerCase.transaction);
-      for (const [key, expected] of Object.entries(ledgerCase.changes)) {
-        const account = Number(key);
-        function findOwnItem(id: unknown) {
-          const item = typeof id === 'number' ? findRecord(ledgerCase, ITEM_TABLE, id) : undefined;
-          return item?.owner.type === 'account' && item.owner.id === account ? item : undefined;
-        }
-        const effect = await predictEffect(createReader(ledgerCase), body, account, {});
-        const isPublicSeller = describeBody(body).steps.some(
-          ({ operation }) =>
-            operation.type === 'buy_item' &&
-            findListing(findOwnItem(operation.item) ?? { price: null })?.price === operation.price,
-        );
-        const isPublicTrader = describeBody(body).steps.some(
-          ({ operation }) =>
-            (operation.type === 'accept_offer' &&
-              typeof operation.offer === 'number' &&
-              findRecord(ledgerCase, MARKET_TABLES.offer, operation.offer)?.bidder === account) ||
-            (operation.type === 'play' &&
-              typeof operation.table === 'number' &&
-              findRecord(ledgerCase, MARKET_TABLES.table, operation.table)?.creator === account),
-        );
-        const isRequester = describeBody(body).steps.some(
-          ({ signer }) => signer.type === 'account' && signer.id === account,
-        );
-        if (!effect && (isPublicSeller || (isPublicTrader && isRequester))) continue;
-        expect(effect && describeEffect(effect, findOwnItem), ledgerCase.transaction).toEqual(
-          removeUnboundCredits(ledgerCase, account, expected),
-        );
-        effectCount++;
+test('shows each signer what the ledger then does, less what others can still remove', async () => {
+  let effectCount = 0;
+  for (const ledgerCase of cases) {
+    const { body } = decodeTransaction(ledgerCase.transaction);
+    for (const [key, expected] of Object.entries(ledgerCase.changes)) {
+      const account = Number(key);
+      function findOwnItem(id: unknown) {
+        const item = typeof id === 'number' ? findRecord(ledgerCase, ITEM_TABLE, id) : undefined;
+        return item?.owner.type === 'account' && item.owner.id === account ? item : undefined;
       }
+      const effect = await predictEffect(createReader(ledgerCase), body, account, {});
+      const isPublicSeller = describeBody(body).steps.some(
+        ({ operation }) =>
+          operation.type === 'buy_item' &&
+          findListing(findOwnItem(operation.item) ?? { price: null })?.price === operation.price,
+      );
+      const isPublicTrader = describeBody(body).steps.some(
+        ({ operation }) =>
+          (operation.type === 'accept_offer' &&
+            typeof operation.offer === 'number' &&
+            findRecord(ledgerCase, MARKET_TABLES.offer, operation.offer)?.bidder === account) ||
+          (operation.type === 'play' &&
+            typeof operation.table === 'number' &&
+            findRecord(ledgerCase, MARKET_TABLES.table, operation.table)?.creator === account),
+      );
+      const isRequester = describeBody(body).steps.some(
+        ({ signer }) => signer.type === 'account' && signer.id === account,
+      );
+      if (!effect && (isPublicSeller || (isPublicTrader && isRequester))) continue;
+      expect(effect && describeEffect(effect, findOwnItem), ledgerCase.transaction).toEqual(
+        removeUnboundCredits(ledgerCase, account, expected),
+      );
+      effectCount++;
     }
-    expect(effectCount).toBeGreaterThan(200);
-  },
-);
+  }
+  expect(effectCount).toBeGreaterThan(200);
+});

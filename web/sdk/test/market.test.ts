@@ -116,14 +116,13 @@ test.each([
   ).toBe(expected);
 });
 
-test('a play protects all tied item prizes from protocol version 5', () => {
+test('a play protects all tied item prizes', () => {
   const prizes = [{ type: 'nothing' }, { type: 'item', id: 7 }, { type: 'item', id: 8 }];
   const terms = { price: 1n, outcomes: prizes.map((prize) => ({ weight: 1, prize })) };
   const table = { terms, remainingCounts: [1, 1, 1] } as PrizeTable;
   const minStock = buildPlay(0, table, 0).minStock ?? expect.unreachable();
   expect([listProtectedOutcomes(table, minStock), minStock.count]).toEqual([[1, 2], 2]);
   const firstStock = { outcomeIndex: 1, count: 1 };
-  expect(findTopPrizeStock(table, 4)).toEqual(firstStock);
   expect(findTopPrizeStock({ ...table, remainingCounts: [1, 1, 0] })).toEqual(firstStock);
 });
 
@@ -639,10 +638,6 @@ test('a history has the prizes that a closed table returns, unless the node lack
         prize: { type: 'coins', amount: 8n },
       },
     ]);
-  const earlierNodeUrl = await startProxy(nodeUrl, /returns=/, ({ url, forward }) =>
-    forward(url.replace('returns=', 'unknown=')),
-  );
-  expect(await readReturns(await connectClient({ endpoints: [earlierNodeUrl] }))).toEqual([]);
 });
 
 test('a precheck states amounts in whole units, and compares a new holding with maxFee', async () => {

@@ -136,7 +136,12 @@ impl Monitor {
         message: DiagnosisMessage,
     ) -> Option<DiagnosisMessage> {
         match message {
-            DiagnosisMessage::Query(height) => self.responder.answer_query(now, peer, height),
+            DiagnosisMessage::Query(height) => {
+                self.responder.answer_query(now, peer, height, false)
+            }
+            DiagnosisMessage::LinkQuery(height) => {
+                self.responder.answer_query(now, peer, height, true)
+            }
             DiagnosisMessage::Links(report) => {
                 self.delivery_check.reach.record_report(now, peer, &report, &self.neighbours);
                 self.stall.as_mut()?.open_query.as_mut()?.add_link_report(peer, &report);
@@ -169,9 +174,9 @@ impl Monitor {
         let progress = replica.get_progress();
         let needs_checkpoint =
             host.is_suspended && progress.participation != Participation::Observer;
-        let create_report = || {
-            CollectorReport::from_progress(&progress, replica.list_held_signatures())
-                .mark_suspension(needs_checkpoint)
+        let create_report = || CollectorReport {
+            is_suspended: needs_checkpoint,
+            ..CollectorReport::from_progress(&progress, replica.list_held_signatures())
         };
         self.responder.set_report(progress.is_stalled.then(create_report));
         if progress.is_stalled {

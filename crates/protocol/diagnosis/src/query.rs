@@ -94,7 +94,7 @@ impl Query {
             return QueryPoll::Pending;
         }
         let reports = select_current_reports(self.reports.values());
-        let no_beacon_count = reports.iter().filter(|report| report.lacks_beacon()).count();
+        let no_beacon_count = reports.iter().filter(|report| report.lacks_beacon).count();
         if let Some(roles) = self.beacon_roles.take_if(|_| 2 * no_beacon_count > reports.len()) {
             (self.steps, self.is_beacon_lost) = (vec![(PauseReason::Beacon, roles)], true);
         }
@@ -109,7 +109,7 @@ impl Query {
         // The link query is first, so that its answer has arrived when a peer stops being pending.
         if self.steps.iter().any(|(_, roles)| roles.signers.len() > FIRST_BATCH_SIZE) {
             self.pending_link_peers.extend(&recipients);
-            messages.push(DiagnosisMessage::create_link_query(self.height));
+            messages.push(DiagnosisMessage::LinkQuery(self.height));
         }
         messages.push(DiagnosisMessage::Query(self.height));
         QueryPoll::Send { recipients: Vec::from_iter(recipients), messages }
@@ -222,7 +222,7 @@ impl Query {
         let is_vote = roles.group_id.is_none();
         self.pending_peers.contains(id)
             || (self.reports.get(id))
-                .is_some_and(|report| report.is_suspended() || (is_vote && !report.can_vote()))
+                .is_some_and(|report| report.is_suspended || (is_vote && !report.can_vote()))
     }
 
     fn partition_signers(&self, answers: &[(u32, &Bitmap)], roles: &StepRoles) -> SignerPartition {
@@ -245,8 +245,8 @@ impl Query {
         let is_vote = roles.group_id.is_none();
         let reports = roles.collectors.iter().filter_map(|collector| self.reports.get(collector));
         let mut answers: Vec<_> = (select_current_reports(reports).into_iter())
-            .filter(|report| !is_vote || (report.get_view() == view && self.view == view))
-            .filter(|report| step == PauseReason::Beacon || !report.lacks_beacon())
+            .filter(|report| !is_vote || (report.view == view && self.view == view))
+            .filter(|report| step == PauseReason::Beacon || !report.lacks_beacon)
             .filter_map(|report| select_signers(report, step))
             .filter(|signers| signers.is_bounded_by(roles.signers.len()))
             .map(|signers| (signers.count_positions() as u32, signers))
@@ -295,7 +295,7 @@ fn select_current_reports<'a>(
     reports: impl Iterator<Item = &'a CollectorReport>,
 ) -> Vec<&'a CollectorReport> {
     let (suspended_reports, current_reports): (Vec<_>, Vec<_>) =
-        reports.partition(|report| report.is_suspended());
+        reports.partition(|report| report.is_suspended);
     if current_reports.is_empty() { suspended_reports } else { current_reports }
 }
 

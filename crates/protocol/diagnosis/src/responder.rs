@@ -6,7 +6,7 @@ use std::time::Duration;
 use dervanta_consensus::is_guest;
 use dervanta_types::{Bitmap, Height, ValidatorId};
 
-use super::message::{CollectorReport, DiagnosisMessage, LINK_QUERY_FLAG, LinkReport};
+use super::message::{CollectorReport, DiagnosisMessage, LinkReport};
 
 /// A peer gets one answer of each kind in each window.
 pub(super) const WINDOW_DURATION: Duration = Duration::from_secs(1);
@@ -35,7 +35,7 @@ impl Responder {
             std::mem::replace(&mut self.current_notarization, current.unwrap_or_default());
         match (&self.report, &mut report) {
             (Some(old), Some(new)) if old.height == new.height => {
-                if old.get_view() != new.get_view() {
+                if old.view != new.view {
                     self.previous_notarization = previous;
                 }
                 let shares = &mut new.signatures.notarization;
@@ -57,10 +57,9 @@ impl Responder {
         &mut self,
         now: Duration,
         peer: ValidatorId,
-        flagged_height: Height,
+        height: Height,
+        is_link_query: bool,
     ) -> Option<DiagnosisMessage> {
-        let height = Height(flagged_height.0 & !LINK_QUERY_FLAG);
-        let is_link_query = height != flagged_height;
         let report = self.report.as_ref().filter(|report| report.height == height)?;
         if now >= self.window_end {
             self.window_end = now + WINDOW_DURATION;

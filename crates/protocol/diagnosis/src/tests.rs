@@ -11,7 +11,7 @@ use dervanta_types::{GroupId, Height, ValidatorId, View};
 use super::clock::ClockCheck;
 use super::explanation::add_explanation;
 use super::link_scores::list_grid_neighbours;
-use super::message::{CollectorReport, DiagnosisMessage, LINK_QUERY_FLAG};
+use super::message::{CollectorReport, DiagnosisMessage};
 use super::monitor::add_checkpoint_requirement;
 use super::neighbours::Neighbours;
 use super::query::{FIRST_BATCH_SIZE, Query, QueryPoll};
@@ -24,7 +24,7 @@ fn create_report(view: u32, signer_count: usize) -> CollectorReport {
     let [beacon, notarization, prepare, commit, skip] =
         std::array::from_fn(|_| (0..signer_count).collect());
     let signatures = HeldSignatures { beacon, notarization, prepare, commit, skip };
-    CollectorReport { height: HEIGHT, view: View(view), signatures }
+    CollectorReport { height: HEIGHT, view: View(view), signatures, ..Default::default() }
 }
 
 /// Returns the progress of a node that is stalled at [`HEIGHT`].
@@ -75,23 +75,23 @@ enum SignerState {
     Stopped,
     IncompleteLog,
     /// It ignores link queries.
-    PreviousRelease,
+    SilentAboutLinks,
     /// It reports the opposite about each link.
     Faulty,
 }
 
-/// Returns the answer of validator `id` to a query for `flagged_height`. As a collector, it holds
+/// Returns the answer of validator `id` to a query. As a collector, it holds
 /// the signatures of the first `signed_count` validators.
 fn simulate_answer(
     validators: &[ValidatorId],
     signed_count: usize,
     get_state: impl Fn(u32) -> SignerState,
     id: ValidatorId,
-    flagged_height: Height,
+    is_link_query: bool,
 ) -> Option<DiagnosisMessage> {
     let participation = match get_state(id.0) {
         SignerState::Stopped => return None,
-        SignerState::PreviousRelease if flagged_height.0 & LINK_QUERY_FLAG != 0 => return None,
+        SignerState::SilentAboutLinks if is_link_query => return None,
         SignerState::IncompleteLog => Participation::IncompleteLog,
         _ => Participation::Voting,
     };
@@ -112,7 +112,7 @@ fn simulate_answer(
         signatures,
     )));
     responder.available_neighbours = neighbours.find_available_peers(Duration::ZERO, &peers);
-    responder.answer_query(Duration::ZERO, FIRST_GUEST_ID, flagged_height)
+    responder.answer_query(Duration::ZERO, FIRST_GUEST_ID, HEIGHT, is_link_query)
 }
 
 /// Runs a query about skip votes to its end, with validators 0 to 15 as the collectors. Returns the
@@ -138,10 +138,12 @@ fn simulate_query(
         for id in recipients {
             connection_count += usize::from(get_state(id.0) != SignerState::Stopped);
             for message in &messages {
-                let &DiagnosisMessage::Query(height) = message else {
-                    panic!("expected a query, not {message:?}");
-                };
-                match simulate_answer(&validators, signed_count, &get_state, id, height) {
+                let is_link_query = *message == DiagnosisMessage::LinkQuery(HEIGHT);
+                assert!(
+                    is_link_query || *message == DiagnosisMessage::Query(HEIGHT),
+                    "{message:?}"
+                );
+                match simulate_answer(&validators, signed_count, &get_state, id, is_link_query) {
                     Some(DiagnosisMessage::Report(report)) => query.add_report(id, report),
                     Some(DiagnosisMessage::Links(report)) => query.add_link_report(id, &report),
                     _ => {}
@@ -265,8 +267,8 @@ fn node_without_a_proposal_waits_for_skip_votes_if_they_lack_a_quorum() {
 /// Returns the report of a suspended collector that holds every signature of positions 0 to 149.
 fn create_suspended_report() -> CollectorReport {
     let progress = create_progress(Participation::Voting);
-    CollectorReport::from_progress(&progress, create_report(0, 150).signatures)
-        .mark_suspension(true)
+    let report = CollectorReport::from_progress(&progress, create_report(0, 150).signatures);
+    CollectorReport { is_suspended: true, ..report }
 }
 
 /// The count does not depend on the step or the view of the confirmed validators.
@@ -388,9 +390,9 @@ fn counts_10_000_validators_exactly_and_asks_few_of_those_that_vote() {
 }
 
 #[test]
-fn asks_each_signer_if_no_release_reports_links() {
+fn asks_each_signer_if_no_node_reports_links() {
     let get_state =
-        |id| if id % 7 == 0 { SignerState::Stopped } else { SignerState::PreviousRelease };
+        |id| if id % 7 == 0 { SignerState::Stopped } else { SignerState::SilentAboutLinks };
     assert_eq!(simulate_query(1000, 630, get_state).0.seen_count, 540);
 }
 
@@ -467,11 +469,11 @@ fn answers_only_during_a_stall_and_within_the_limits() {
     let mut responder = Responder::default();
     let count_answers = |responder: &mut Responder, now, first_id: u32| {
         let peers = (first_id..first_id + 1000).flat_map(|id| [ValidatorId(id); 2]);
-        peers.filter(|&peer| responder.answer_query(now, peer, HEIGHT).is_some()).count()
+        peers.filter(|&peer| responder.answer_query(now, peer, HEIGHT, false).is_some()).count()
     };
     assert_eq!(count_answers(&mut responder, Duration::ZERO, 0), 0);
     responder.set_report(Some(create_report(0, 1)));
-    assert_eq!(responder.answer_query(Duration::ZERO, ValidatorId(0), Height(8)), None);
+    assert_eq!(responder.answer_query(Duration::ZERO, ValidatorId(0), Height(8), false), None);
     let half_count = MAX_ANSWERS_PER_WINDOW / 2;
     assert_eq!(count_answers(&mut responder, Duration::ZERO, FIRST_GUEST_ID.0), half_count);
     assert_eq!(count_answers(&mut responder, Duration::ZERO, 0), half_count);

@@ -23,24 +23,12 @@ pub const MAX_LIST_LIMIT: usize = 200;
 /// Clients treat it as an opaque string.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(into = "String", try_from = "String")]
-#[schema(value_type = String, pattern = "^[0-9a-f]{1,33}$")]
+#[schema(value_type = String, pattern = "^[0-9a-f]{1,32}$")]
 pub struct Cursor(pub u128);
-
-impl Cursor {
-    /// Marks a position in the issuer's order of offers. No ID has this bit.
-    pub const ISSUER_RANK_FLAG: u128 = 1 << 63;
-    /// Marks the cursor of a rank that holds a height. No ID has this bit.
-    pub const HEIGHT_FLAG: u128 = 1 << 62;
-}
 
 impl fmt::Display for Cursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        // Before protocol version 5, a node can lack the issuer's order. It refuses a 33rd digit, but
-        // would otherwise continue in its own order, and repeat offers.
-        match self.0 & (Self::ISSUER_RANK_FLAG | Self::HEIGHT_FLAG) {
-            Self::ISSUER_RANK_FLAG => write!(formatter, "1{:032x}", self.0),
-            _ => write!(formatter, "{:x}", self.0),
-        }
+        write!(formatter, "{:x}", self.0)
     }
 }
 
@@ -48,11 +36,7 @@ impl FromStr for Cursor {
     type Err = ParseIntError;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let parse_digits = |digits| u128::from_str_radix(digits, 16).map(Self);
-        let long_cursor = text.strip_prefix('1').and_then(|digits| parse_digits(digits).ok());
-        long_cursor
-            .filter(|cursor| cursor.to_string() == text)
-            .map_or_else(|| parse_digits(text), Ok)
+        u128::from_str_radix(text, 16).map(Self)
     }
 }
 

@@ -87,11 +87,6 @@ impl ProtocolVersion {
         self >= Self::V5 && !parent_version.has_record_versions()
     }
 
-    /// Returns whether every node that has this version reads a height in the cursor of a list by price.
-    pub fn has_heights_in_rank_cursors(self) -> bool {
-        self >= Self::V5
-    }
-
     /// Returns whether the state summary has a [`SummaryExtension`](crate::SummaryExtension).
     pub fn has_summary_extension(self) -> bool {
         self >= Self::V4

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use dervanta_index::{BlockAbsence, ChainSource, Replay, ReplayedBlock, StateDescription};
 use dervanta_ledger::Ledger;
 use dervanta_state::{State, Tip};
-use dervanta_types::{BlockId, ChainId, Height, ProtocolVersion, TransactionId};
+use dervanta_types::{BlockId, ChainId, Height, TransactionId};
 
 use super::execution_records::{ExecutionRecord, ExecutionRecords};
 use super::recovery::{is_connected, load_snapshot};
@@ -20,10 +20,6 @@ impl ChainSource for Chain {
 
     fn get_height(&self) -> Height {
         self.head.get_visible_height()
-    }
-
-    fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::from_number(self.head.read_state().tip.version)
     }
 
     fn get_max_expiry_distance(&self) -> u64 {

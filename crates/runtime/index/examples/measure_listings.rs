@@ -27,10 +27,6 @@ impl ChainSource for StaticChain {
         Height(0)
     }
 
-    fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::LATEST
-    }
-
     fn get_max_expiry_distance(&self) -> u64 {
         MAX_EXPIRY_DISTANCE
     }

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use dervanta_ledger::{Ledger, TraceEvent};
 use dervanta_types::api::BlockResponse;
 use dervanta_types::{
-    BlockId, BlockResults, ChainId, CheckedTransaction, Height, ProtocolVersion, StateSummary,
-    TransactionId,
+    BlockId, BlockResults, ChainId, CheckedTransaction, Height, StateSummary, TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,9 +26,6 @@ pub trait ChainSource: Send + Sync + 'static {
 
     /// Returns the newest final height.
     fn get_height(&self) -> Height;
-
-    /// Returns the protocol version of the newest final block.
-    fn get_version(&self) -> ProtocolVersion;
 
     /// Returns the greatest distance from a block to the expiry of a transaction in it.
     fn get_max_expiry_distance(&self) -> u64;

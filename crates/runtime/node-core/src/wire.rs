@@ -86,7 +86,9 @@ impl PeerMessage {
             Self::Consensus(message) => message,
             Self::Lane(message) => return message.content.get_kind(),
             Self::Sync(message) => return message.get_kind(),
-            Self::Diagnosis(DiagnosisMessage::Query(_)) => return "diagnosis_query",
+            Self::Diagnosis(DiagnosisMessage::Query(_) | DiagnosisMessage::LinkQuery(_)) => {
+                return "diagnosis_query";
+            }
             Self::Diagnosis(DiagnosisMessage::Report(_)) => return "diagnosis_report",
             Self::Diagnosis(DiagnosisMessage::Links(_)) => return "diagnosis_links",
         };

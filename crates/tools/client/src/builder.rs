@@ -217,23 +217,6 @@ impl TransactionBuilder {
         })
     }
 
-    /// Returns the purchases of plays whose table is no reference.
-    pub(crate) fn list_plays(&mut self) -> Vec<&mut PlayRequest> {
-        let entries = self.group.operations.iter_mut();
-        let entries = entries.filter(|entry| entry.reference_mask & 1 == 0);
-        let mut requests = Vec::new();
-        for operation in
-            std::iter::once(&mut self.operation).chain(entries.map(|entry| &mut entry.operation))
-        {
-            if let Operation::Market(operation) = operation
-                && let MarketOperation::Play(request) = &mut **operation
-            {
-                requests.push(request);
-            }
-        }
-        requests
-    }
-
     fn iter_operations(&self) -> impl Iterator<Item = &Operation> {
         let operations = self.group.operations.iter().map(|entry| &entry.operation);
         std::iter::once(&self.operation).chain(operations)

@@ -142,7 +142,6 @@ impl Client {
                 builder = builder.with_item_version(item, version);
             }
         }
-        self.adapt_min_stocks(&mut builder).await?;
         let quote = self.get_quote_for_validity(builder.validity).await?;
         Ok((builder.build_transaction(&quote)?, quote))
     }

@@ -96,7 +96,7 @@ pub use known_tables::KnownTables;
 pub use later_names::ExecutedTransaction;
 pub use market::{
     PlayExecution, PlayProofFile, PlayStage, VerifiedPlay, compute_table_odds, create_play_request,
-    find_top_prize, list_plays, list_tied_prizes, require_top_prizes,
+    find_top_prize, list_plays, require_top_prizes,
 };
 pub use marketplace::{List, PastEvent};
 pub use node::{Exchange, NodeClient, Observer};

@@ -1,7 +1,7 @@
 //! The marketplace queries. Their answers have no proof, and a node can omit entries.
 
 use dervanta_crypto::Ed25519PublicKey;
-use dervanta_types::api::{ErrorCode, ReadOptions};
+use dervanta_types::api::ReadOptions;
 use dervanta_types::market_api::{OfferFilter, PlayEntry, PlayFilter, TableFilter};
 use dervanta_types::marketplace::*;
 use dervanta_types::*;
@@ -23,20 +23,13 @@ const MAX_TIER_WINNER_BYTES: usize = 1536 * 1024;
 pub struct List<T> {
     /// The route and its filter, ready for a further query parameter.
     path_prefix: String,
-    /// A further parameter with its separator, which is omitted for a node that refuses it.
-    recent_parameter: &'static str,
     range: HistoryRange,
     parse_entry: fn(&[u8]) -> Result<T, NodeError>,
 }
 
 impl<T: DeserializeOwned> List<T> {
     fn new(path_prefix: String) -> Self {
-        Self {
-            path_prefix,
-            recent_parameter: "",
-            range: HistoryRange::default(),
-            parse_entry: parse_json,
-        }
+        Self { path_prefix, range: HistoryRange::default(), parse_entry: parse_json }
     }
 }
 
@@ -187,8 +180,7 @@ impl List<AccountHistoryEntry> {
             parse_entry: |json| {
                 parse_entry(json, std::convert::identity, AccountHistoryEntry::Other)
             },
-            recent_parameter: "returns=true&",
-            ..Self::new(format!("/v1/accounts/{account}/history?"))
+            ..Self::new(format!("/v1/accounts/{account}/history?returns=true&"))
         }
     }
 }
@@ -197,7 +189,6 @@ impl List<ExecutedTransaction> {
     /// The executed transactions of the block at `height`, in order.
     pub fn for_block(height: Height) -> Self {
         Self {
-            recent_parameter: "",
             path_prefix: format!("/v1/blocks/{height}/transactions?"),
             range: HistoryRange::default(),
             parse_entry: ExecutedTransaction::parse_json,
@@ -214,18 +205,8 @@ impl NodeClient {
         options: ReadOptions,
     ) -> Result<ListPage<T>, NodeError> {
         let path_prefix = format!("{}{}", list.path_prefix, format_filter(&list.range));
-        let full_prefix = format!("{path_prefix}{}", list.recent_parameter);
         let ListPage::<Box<RawValue>> { height, first_height, entries, next_cursor } =
-            match self.get_page(&full_prefix, list_options, options).await {
-                // A node of an earlier release refuses every parameter that it does not know.
-                Err(error)
-                    if error.get_code() == Some(ErrorCode::InvalidRequest)
-                        && !list.recent_parameter.is_empty() =>
-                {
-                    self.get_page(&path_prefix, list_options, options).await?
-                }
-                result => result?,
-            };
+            self.get_page(&path_prefix, list_options, options).await?;
         let entries = entries.iter().map(|entry| (list.parse_entry)(entry.get().as_bytes()));
         Ok(ListPage {
             height,

@@ -3,8 +3,6 @@ import {
   type Client,
   computeTableOdds,
   countUnsoldPlays,
-  findTopPrizeStock,
-  getProtocolVersion,
   listProtectedOutcomes,
   MAX_PLAY_COUNT,
   type MinStock,
@@ -327,7 +325,6 @@ interface PlayFormProps {
 }
 
 function PlayForm({ index, table: verifiedTable, suppliedCount }: PlayFormProps) {
-  const { monitor } = useExplorer();
   const [table, latestTable] = [verifiedTable.value, useLatest(verifiedTable)];
   if (suppliedCount === 0)
     return (
@@ -345,13 +342,8 @@ function PlayForm({ index, table: verifiedTable, suppliedCount }: PlayFormProps)
     );
 
   function createRequest(values: FormData, signer: number): TransactionRequest {
-    const operation = {
-      ...buildPlay(index, table, signer, readCount(values, 'Number of plays', 1, maxCount)),
-      minStock: findTopPrizeStock(
-        table,
-        getProtocolVersion(monitor.state.peek()?.summary ?? { extension: null }),
-      ),
-    };
+    const count = readCount(values, 'Number of plays', 1, maxCount);
+    const operation = buildPlay(index, table, signer, count);
     return {
       createSteps: () => [{ signer, operation }],
       details: (

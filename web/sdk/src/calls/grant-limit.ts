@@ -2,7 +2,6 @@
 
 import { ClientError } from '../errors.js';
 import { MAX_PAGE_SIZE } from '../paged-list.js';
-import { getProtocolVersion } from '../protocol-version.js';
 import { MAX_LIVE_GRANT_COUNT } from '../schema/market.js';
 import type { CallOptions } from '../timing.js';
 import type { Step } from '../transaction/group.js';
@@ -24,7 +23,6 @@ export async function discountExpiredGrants(
   for (const [account, status] of records.grantStatus) {
     if (status.liveCount + newCount <= MAX_LIVE_GRANT_COUNT) continue;
     const context = await reader.getRecentContext({ signal });
-    if (getProtocolVersion(context) < 5) return;
     try {
       const { entries } = await new UnverifiedReader(reader.view, reader.endpoints)
         .listGrants(account, { limit: MAX_PAGE_SIZE, signal })

@@ -3,7 +3,6 @@
 import type { ChainView } from '../chain-view.js';
 import { ClientError, type DervantaError, VerificationError } from '../errors.js';
 import type { Endpoints, ReadOptions } from '../network/endpoints.js';
-import { getProtocolVersion } from '../protocol-version.js';
 import type { Attempt } from '../reads/attempt.js';
 import { fetchMarketRecord, fetchRecord, type RecordLookup } from '../reads/records.js';
 import type { CertifiedState, StateStatement, MerkleRoot } from '../schema/chain.js';
@@ -120,7 +119,6 @@ export class Reader {
       confirmedTimeMs: getConfirmedTimeMs({ certificate, summary }),
       roundIntervalMs: this.roundIntervalMs,
       prices: summary.ledger.prices,
-      protocolVersion: getProtocolVersion(summary),
       knownTables: this.#knownTables,
       ledger: summary.ledger,
       extension: summary.extension,

@@ -48,7 +48,6 @@ import {
 } from './precheck.js';
 import { checkPendingRecoveries } from './pending-recoveries.js';
 import type { Reader } from './reader.js';
-import { adaptMinStocks, hasTiedPrizes } from './tied-prizes.js';
 
 /** Settings of a new transaction. */
 export type SignOptions = BodyOptions & PartyOptions & CallOptions;
@@ -106,9 +105,8 @@ export class Sender {
   async quoteSteps(steps: readonly GroupStep[], options: SignOptions): Promise<Quote> {
     // A caller can quote a transaction with the options that will execute it.
     options = copyOptions(options, EXECUTE_OPTION_KEYS);
-    let plan = createPlan(steps, options);
+    const plan = createPlan(steps, options);
     options = { ...options, ...copyPreconditionOptions(options) };
-    if (hasTiedPrizes(plan)) plan = await adaptMinStocks(this.reader, plan, options);
     if (needsVersionRead(plan, options)) options = await this.#addItemVersions(plan, options);
     options.itemVersions = addOwnListings(this.reader.view.keys.chainId, options);
     const context = await this.#getContext(options);
@@ -286,10 +284,7 @@ export class Sender {
       options.validForMs ?? getDefaultExpiryDistance(roundIntervalMs) * roundIntervalMs;
     const buildBody = async (itemVersions: SignOptions['itemVersions']) => {
       const context = await this.#getContext(options, validityMs / MIN_VALIDITY_TO_AGE_RATIO);
-      const chainPlan = hasTiedPrizes(plan)
-        ? await adaptMinStocks(this.reader, plan, options)
-        : plan;
-      const body = createBody(chainPlan, context, { ...options, itemVersions });
+      const body = createBody(plan, context, { ...options, itemVersions });
       // A precheck reads the draws, whose close times then limit the expiry.
       await Promise.all([
         checkBody(body, parties),

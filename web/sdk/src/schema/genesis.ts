@@ -1,5 +1,6 @@
 /** The genesis header, in the format of each protocol version. */
 
+import { LATEST_PROTOCOL_VERSION } from '../protocol-version.js';
 import {
   BOND_TOTALS,
   GROUP_KEYS,
@@ -29,7 +30,7 @@ import {
 const RELAUNCH_GENESIS_VERSION = 3;
 const MAX_PREVIOUS_CHAIN_COUNT = 1000;
 /** Names the newest protocol version that the SDK knows, so that a node can tell it to update. */
-export const GENESIS_QUERY = { client_version: 4 };
+export const GENESIS_QUERY = { client_version: LATEST_PROTOCOL_VERSION };
 
 /** Protocol constants of one chain. Lengths, lifetimes and delays without a unit are in heights. */
 export interface ChainParameters {

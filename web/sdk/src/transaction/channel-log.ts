@@ -49,7 +49,7 @@ export function computeRequestDigest(body: TransactionBody): string {
   const text = findExtension(body, 'group')
     ? `group ${body.salt}`
     : `${body.sender} ${describeBody(body).memo ?? ''}`;
-  // A client adapts this bound to the chain's version before it signs.
+  // This bound follows the stock, which a repeated request reads again.
   const operation =
     body.operation.type === 'play' ? { ...body.operation, minStock: null } : body.operation;
   const digest = hashParts(

@@ -2,7 +2,6 @@
 
 import { utf8ToBytes } from '@noble/hashes/utils.js';
 import { countPrizes, filterRules } from '../draw.js';
-import { LATEST_PROTOCOL_VERSION } from '../protocol-version.js';
 import type { Prices } from '../schema/chain.js';
 import { encodeValue, MAX_U64 } from '../schema/codec.js';
 import type { DrawRule } from '../schema/draw.js';
@@ -62,8 +61,8 @@ export interface PriceContext {
   height: number;
   roundIntervalMs: number;
   prices: Prices;
-  /** Default: the latest. */
-  protocolVersion?: number;
+  /** Whether the item prizes after the first are free, which only a fixed maximum fee assumes. */
+  omitsPrizeSurcharge?: boolean;
   /**
    * If set, the default maximum fee follows these prices, and covers a distant expiry at any height. It
    * is part of the ID that a repeated call must reproduce, so no release may change its formula.
@@ -111,12 +110,7 @@ export function quoteBody(
     ? computeFixedMaxFee(body, context.roundIntervalMs, context.fixedPrices)
     : computeFee(
         { ...body, maxFee: MAX_U64 },
-        // A later version can activate before the inclusion, and add a surcharge.
-        {
-          ...context,
-          prices: addPriceMargins(context.prices),
-          protocolVersion: LATEST_PROTOCOL_VERSION,
-        },
+        { ...context, prices: addPriceMargins(context.prices) },
         getMaxMeteredBytes(body, context.knownTables),
       );
   return {
@@ -133,30 +127,28 @@ function addPriceMargins({ spaceUnit, stateByte }: Prices): Prices {
   };
 }
 
-/** It has the formula of protocol version 4, unless that misses the base fee of version 5. */
+/** It omits the surcharge of item prizes, unless it would then miss the base fee. */
 function computeFixedMaxFee(body: TransactionBody, roundIntervalMs: number, basePrices: Prices) {
-  const computeLimit = (protocolVersion: number, prices: Prices) =>
+  const computeLimit = (prices: Prices, omitsPrizeSurcharge = false) =>
     computeFee(
       { ...body, maxFee: MAX_U64 },
-      { height: 0, roundIntervalMs, prices, protocolVersion },
+      { height: 0, roundIntervalMs, prices, omitsPrizeSurcharge },
       sumOverOperations(body, measureMeteredLimit),
     );
-  const maxFee = computeLimit(4, addPriceMargins(basePrices));
-  return maxFee >= computeLimit(5, basePrices)
-    ? maxFee
-    : computeLimit(5, addPriceMargins(basePrices));
+  const maxFee = computeLimit(addPriceMargins(basePrices), true);
+  return maxFee >= computeLimit(basePrices) ? maxFee : computeLimit(addPriceMargins(basePrices));
 }
 
 function computeFee(
   body: TransactionBody,
-  { height, roundIntervalMs, prices, protocolVersion = LATEST_PROTOCOL_VERSION }: PriceContext,
+  { height, roundIntervalMs, prices, omitsPrizeSurcharge }: PriceContext,
   meteredBytes: number,
   draws?: DrawRules,
 ): bigint {
   const sizeBytes =
     measureTransaction(body) +
     measureGroupSurcharge(body) +
-    (protocolVersion >= 5 ? measurePrizeSurcharge(body) : 0) +
+    (omitsPrizeSurcharge ? 0 : measurePrizeSurcharge(body)) +
     sumOverOperations(body, measureSettlement);
   const freeDistance = Math.max(
     Math.floor((getDefaultExpiryDistance(roundIntervalMs) * 5) / 4),

@@ -2,7 +2,6 @@
 
 import { getNextExpiryStatus } from '../expiry.js';
 import { countUnsoldPlays, listProtectedOutcomes, sumStock } from '../prize-table.js';
-import { getProtocolVersion } from '../protocol-version.js';
 import { coversItem, findListing } from '../sale.js';
 import { MAX_SHARE_PPM } from '../schema/collection.js';
 import type { Listing } from '../schema/listing.js';
@@ -125,7 +124,7 @@ function checkExpiry(
 ): void {
   const status = getNextExpiryStatus(expiryTimeMs, block);
   if (status === 'unexpired') return;
-  if (status === 'suspended' && getProtocolVersion(block) >= 5)
+  if (status === 'suspended')
     throw new Rejection(
       'sales_suspended',
       `expiryTimeMs ${expiryTimeMs ?? 0} has passed by the chain's unconfirmed time`,
@@ -229,7 +228,7 @@ function buyPlays(state: SimulatedState, player: number, operation: OperationOf<
       'sold_out',
       `the stock of table ${id} is ${countUnsoldPlays(table)}, and the purchase needs ${count}`,
     );
-  const stockCount = minStock ? sumStock(table, minStock, getProtocolVersion(state.block)) : 0;
+  const stockCount = minStock ? sumStock(table, minStock) : 0;
   if (minStock && stockCount < minStock.count)
     throw new Rejection(
       'stock_below_minimum',

@@ -2,9 +2,7 @@
 
 use dervanta_api::{Access, ReadResult, TicketProofQuery};
 use dervanta_types::api::{ErrorCode, HistoryResponse, TicketPage, TicketProof};
-use dervanta_types::{
-    DrawId, DrawRecord, Height, ProtocolVersion, Purchase, TicketListFormat, encode_view_cursor,
-};
+use dervanta_types::{DrawId, DrawRecord, Height, Purchase, TicketListFormat, encode_view_cursor};
 
 use super::ProofService;
 
@@ -19,12 +17,7 @@ impl ProofService {
     ) -> ReadResult<TicketPage> {
         let (state, _) = self.select_state(root_height)?;
         let (height, draw) = (state.tip.height, self.load_draw(&state, id, access)?);
-        let has_height =
-            ProtocolVersion::from_number(state.tip.version).has_heights_in_rank_cursors();
-        let encode_cursor = |index: u32| match has_height {
-            true => encode_view_cursor(height, index),
-            false => index.into(),
-        };
+        let encode_cursor = |index: u32| encode_view_cursor(height, index);
         let build_page = |purchases: &[Purchase]| {
             let start = purchases.len().min(cursor as usize);
             let end = purchases.len().min(start.saturating_add(limit));

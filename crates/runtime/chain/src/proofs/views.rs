@@ -33,10 +33,7 @@ impl ProofService {
     ) -> ReadResult<ViewPage<V>> {
         let state = self.head.read_visible_state()?;
         let mut page = list_views(&state.membership);
-        if ProtocolVersion::from_number(state.tip.version).has_heights_in_rank_cursors() {
-            page.next_cursor =
-                page.next_cursor.map(|id| encode_view_cursor(page.height, id as u32));
-        }
+        page.next_cursor = page.next_cursor.map(|id| encode_view_cursor(page.height, id as u32));
         Ok(page)
     }
 }

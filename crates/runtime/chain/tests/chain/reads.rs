@@ -290,21 +290,11 @@ async fn serves_alternating_pages_of_two_settled_draws_from_the_disk() {
 async fn tells_only_an_outdated_sdk_to_update() {
     let fixture = Fixture::new();
     let node = fixture.start_node().await;
-    let (curl, fetch) =
-        ([("user-agent", "curl/8")], [("user-agent", "node"), ("pragma", "no-cache")]);
-    for (query, headers, is_outdated) in [
-        ("", &[][..], true),
-        ("", &fetch, true),
-        ("?client_version=3", &curl, true),
-        ("", &curl, false),
-        ("?client_version=4", &fetch, false),
-        ("?client_version=5", &[], false),
-    ] {
-        let request = node.api.build_get(&format!("/v1/genesis{query}"));
-        let request =
-            headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
-        let response = request.send().await.unwrap();
-        assert_eq!(response.status(), if is_outdated { 400 } else { 200 }, "{query} {headers:?}");
+    for (query, is_outdated) in
+        [("", false), ("?client_version=3", true), ("?client_version=4", false)]
+    {
+        let response = node.api.build_get(&format!("/v1/genesis{query}")).send().await.unwrap();
+        assert_eq!(response.status(), if is_outdated { 400 } else { 200 }, "{query}");
         assert_eq!(response.text().await.unwrap().contains("update the Dervanta SDK"), is_outdated);
     }
 }

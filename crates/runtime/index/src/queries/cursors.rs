@@ -10,7 +10,8 @@ use dervanta_types::marketplace::Cursor;
 
 use crate::history::Position;
 
-const HEIGHT_FLAG: u128 = Cursor::HEIGHT_FLAG;
+/// Marks the cursor of a rank that holds a height. No ID has this bit.
+const HEIGHT_FLAG: u128 = 1 << 62;
 /// The bits between [`HEIGHT_FLAG`] and an ID of 32 bits.
 const HEIGHT_MASK: u128 = HEIGHT_FLAG - (1 << u32::BITS);
 

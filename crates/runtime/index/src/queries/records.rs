@@ -132,13 +132,10 @@ impl Index {
         read: impl FnOnce(&RecordIndex) -> CursorPage<R>,
     ) -> RecordPageResult<R> {
         let min_height = page.min_height.max(get_rank_cursor_height(page));
-        // A node that lacks the version would read a height as part of the ID, and skip entries.
-        let has_height = self.chain.get_version().has_heights_in_rank_cursors();
         self.read_cursor_page(PageRequest { min_height, ..page }, |records| {
             let (entries, next_rank) = read(records);
             let height = records.ledger.get_height();
-            let encode = |rank| if has_height { encode_rank_cursor(height, rank).0 } else { rank };
-            (entries, next_rank.map(encode))
+            (entries, next_rank.map(|rank| encode_rank_cursor(height, rank).0))
         })
     }
 

@@ -11,7 +11,7 @@ use super::sets::{FilterKey, list_filter_keys, update_set};
 /// The position of an offer among those for its target: by descending proceeds, and then by ID.
 pub(crate) type OfferRank = u128;
 /// Marks a rank by the proceeds of the issuer. No ID has this bit.
-pub(crate) const ISSUER_RANK_FLAG: OfferRank = marketplace::Cursor::ISSUER_RANK_FLAG;
+pub(crate) const ISSUER_RANK_FLAG: OfferRank = 1 << 63;
 /// The third field states whether the rank has [`ISSUER_RANK_FLAG`].
 type OfferKey = ((OfferTarget, AssetId, bool), OfferRank);
 /// An asset, with one collection or with all items.

@@ -109,10 +109,6 @@ impl ChainSource for TestChain {
         Height(self.states.read_recursive().len() as u64 - 1)
     }
 
-    fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::from_number(self.states.read_recursive().last().unwrap().version)
-    }
-
     fn get_max_expiry_distance(&self) -> u64 {
         MAX_EXPIRY_DISTANCE
     }

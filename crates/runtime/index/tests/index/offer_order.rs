@@ -53,23 +53,6 @@ fn orders_the_offers_for_an_issuer_without_the_royalty() {
     assert_eq!((list_ids(page.entries), page.next_cursor), (vec![0], None));
 }
 
-/// The first release of protocol version 4 parses a cursor as 128 bits.
-#[test]
-fn only_a_node_with_the_order_of_the_issuer_parses_its_cursor() {
-    let ((chain, item), directory) = (create_chain(), TempDir::new().unwrap());
-    let node = Node::start(&chain, directory.path());
-    let filter = OfferFilter::Best(OfferTarget::Item(item), AssetId::COIN);
-    for version in [4, 5] {
-        chain.states.write().last_mut().unwrap().version = version;
-        let mut request = node.create_request(None);
-        request.list.limit = 1;
-        let page = node.read_when_ready(|index| index.read_offers(filter, request)).unwrap();
-        let text = page.next_cursor.unwrap().to_string();
-        assert_eq!(text.parse().ok(), page.next_cursor);
-        assert_eq!(u128::from_str_radix(&text, 16).is_err(), version == 4, "{text}");
-    }
-}
-
 #[test]
 fn lagging_node_refuses_the_cursor_of_an_offer() {
     let ((chain, item), directories) = (create_chain(), [(); 2].map(|()| TempDir::new().unwrap()));

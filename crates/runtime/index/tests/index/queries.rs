@@ -237,32 +237,23 @@ fn ends_a_page_of_draws_at_the_limit_of_winners() {
 }
 
 #[test]
-fn lagging_node_refuses_the_cursor_of_a_price_from_version_5() {
-    for (version, expected_cursor) in [(4, Some(Cursor(9 << 64 | 1))), (5, None)] {
-        let directories = [(); 2].map(|()| TempDir::new().unwrap());
-        let [node, lagging_node] = [0, 1].map(|index| {
-            let chain = TestChain::from_fixture(0, Fixture { version, ..Fixture::new() });
-            Node::start(&chain, directories[index].path())
-        });
-        let listings = [(0, build_listing(0, 8)), (1, build_listing(1, 9))];
-        node.chain.execute_operations(&listings);
-        let filter =
-            ListingFilter { sort: Some(ListingOrder::PriceAscending), ..Default::default() };
-        let mut request = node.create_request(None);
-        request.list.limit = 1;
-        let page = node.read_when_ready(|index| index.read_listings(filter, request)).unwrap();
-        if expected_cursor.is_some() {
-            // Nodes that lack version 5 read this cursor too.
-            assert_eq!(page.next_cursor, expected_cursor);
-            continue;
-        }
-        lagging_node.check_records();
-        let request = lagging_node.create_request(page.next_cursor);
-        let error = lagging_node.index.read_listings(filter, request).unwrap_err();
-        assert_eq!(error.code, HeightNotReached);
+fn lagging_node_refuses_the_cursor_of_a_price() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let [node, lagging_node] = [0, 1].map(|index| {
+        Node::start(&TestChain::from_fixture(0, Fixture::new()), directories[index].path())
+    });
+    let listings = [(0, build_listing(0, 8)), (1, build_listing(1, 9))];
+    node.chain.execute_operations(&listings);
+    let filter = ListingFilter { sort: Some(ListingOrder::PriceAscending), ..Default::default() };
+    let mut request = node.create_request(None);
+    request.list.limit = 1;
+    let page = node.read_when_ready(|index| index.read_listings(filter, request)).unwrap();
+    lagging_node.check_records();
+    let request = lagging_node.create_request(page.next_cursor);
+    let error = lagging_node.index.read_listings(filter, request).unwrap_err();
+    assert_eq!(error.code, HeightNotReached);
 
-        lagging_node.chain.execute_operations(&listings);
-        let page = lagging_node.read_when_ready(|index| index.read_listings(filter, request));
-        assert_eq!(Vec::from_iter(page.unwrap().entries.iter().map(|entry| entry.id)), [1]);
-    }
+    lagging_node.chain.execute_operations(&listings);
+    let page = lagging_node.read_when_ready(|index| index.read_listings(filter, request));
+    assert_eq!(Vec::from_iter(page.unwrap().entries.iter().map(|entry| entry.id)), [1]);
 }

@@ -3,7 +3,6 @@
 use anyhow::{Result, bail};
 use dervanta_client::{
     Client, TransactionBuilder, Verified, compute_table_odds, create_play_request,
-    list_tied_prizes, require_top_prizes,
 };
 use dervanta_types::{AssetId, MarketOperation, MinStock, PrizeTable, TableId, TablePrize};
 
@@ -49,7 +48,6 @@ impl PlayArguments {
             tokio::try_join!(read_table, transaction.select_sender(options, &client))?;
         let recipient = options.resolve_optional_account(self.recipient)?.unwrap_or(player);
         let mut request = create_play_request(id, &table.value, count, recipient);
-        request.min_stock = require_top_prizes(&table.value, client.get_quote().await?.version);
         let (price_asset, price) = (request.asset, request.total);
         if let Some(total) = &self.total {
             (request.asset, request.total) = (asset, total.resolve_amount(&client, asset).await?);
@@ -80,7 +78,7 @@ impl PlayArguments {
     }
 }
 
-/// Names the prizes whose stock the purchase requires, and any others that are as rare.
+/// Names the prizes whose stock the purchase requires.
 async fn print_protection(
     client: &Client,
     Verified { height, value: table }: &Verified<PrizeTable>,
@@ -99,13 +97,6 @@ async fn print_protection(
         "Top {noun} at height {height}: {}; the purchase fails with fewer than {count} left{suffix}",
         prizes.join("; ")
     ));
-    let tied_indices = list_tied_prizes(table).into_iter().map(usize::from);
-    for index in tied_indices.filter(|index| !indices.contains(index)) {
-        let prize = describe_outcome(index).await?;
-        print_note(format!(
-            "Not protected: you pay the total even if {prize} is won before your play"
-        ));
-    }
     Ok(())
 }
 

@@ -11,5 +11,5 @@ pub use self::play_file::PlayProofFile;
 pub use self::play_proof::VerifiedPlay;
 pub use self::plays::{PlayExecution, PlayStage, list_plays};
 pub use self::requests::{
-    compute_table_odds, create_play_request, find_top_prize, list_tied_prizes, require_top_prizes,
+    compute_table_odds, create_play_request, find_top_prize, require_top_prizes,
 };

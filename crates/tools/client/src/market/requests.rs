@@ -24,23 +24,18 @@ pub fn find_top_prize(table: &PrizeTable) -> Option<MinStock> {
 }
 
 /// Returns the bound that fails a purchase once anybody has won [`find_top_prize`], or a prize that is
-/// as rare. Before protocol version 5, it covers only the first of those.
-pub fn require_top_prizes(table: &PrizeTable, version: ProtocolVersion) -> Option<MinStock> {
+/// as rare.
+pub fn require_top_prizes(table: &PrizeTable) -> Option<MinStock> {
     let top_prizes = list_top_prizes(table);
     let first = *top_prizes.first()?;
-    if top_prizes.len() == 1 || !version.protects_tied_prizes() {
+    if top_prizes.len() == 1 {
         return Some(first);
     }
     let stock = MinStock { outcome_index: first.outcome_index | MinStock::TIES_FLAG, count: 0 };
     Some(MinStock {
-        count: stock.sum_stock(table, version).try_into().unwrap_or(u32::MAX),
+        count: stock.sum_stock(table, ProtocolVersion::LATEST).try_into().unwrap_or(u32::MAX),
         ..stock
     })
-}
-
-/// Returns the outcomes that are as rare as [`find_top_prize`], without that one.
-pub fn list_tied_prizes(table: &PrizeTable) -> Vec<u8> {
-    list_top_prizes(table).into_iter().skip(1).map(|stock| stock.outcome_index).collect()
 }
 
 fn list_top_prizes(table: &PrizeTable) -> Vec<MinStock> {
@@ -62,9 +57,6 @@ fn list_top_prizes(table: &PrizeTable) -> Vec<MinStock> {
 
 /// Returns a purchase of `count` plays of the displayed `table`. In a series it fails once anybody has
 /// won one of [`require_top_prizes`]. A total above every balance saturates, and the ledger refuses it.
-///
-/// While a chain has protocol version 4, [`Client::prepare_transaction`] and the calls that sign
-/// reduce a bound over tied prizes to the first of them.
 pub fn create_play_request(
     id: TableId,
     table: &PrizeTable,
@@ -73,7 +65,7 @@ pub fn create_play_request(
 ) -> PlayRequest {
     let (asset, total) =
         (table.terms.asset, Amount(table.terms.price.0.saturating_mul(count.into())));
-    let min_stock = require_top_prizes(table, ProtocolVersion::LATEST);
+    let min_stock = require_top_prizes(table);
     PlayRequest { table: id, count, asset, total, recipient, min_stock }
 }
 
@@ -127,30 +119,6 @@ impl Client {
             let plays = PendingPlay { table, recipient: record.creator, first_position: 0, count };
             sampler.iter_outcomes(&plays).collect()
         }))
-    }
-
-    /// Replaces each bound over tied prizes in `builder` with one over its named outcome, if the chain
-    /// would fail the former. A bound that the stock misses already stays, and fails the purchase.
-    pub(crate) async fn adapt_min_stocks(
-        &self,
-        builder: &mut TransactionBuilder,
-    ) -> Result<(), ClientError> {
-        for request in builder.list_plays() {
-            let Some(stock) = request.min_stock.as_mut().filter(|stock| stock.covers_ties()) else {
-                continue;
-            };
-            if self.get_quote().await?.version.protects_tied_prizes() {
-                break;
-            }
-            let table = self.get_playable_table(request.table).await?.value;
-            let named = MinStock { outcome_index: stock.get_named_index(), count: 0 };
-            let [tied_count, named_count] =
-                [*stock, named].map(|stock| stock.sum_stock(&table, ProtocolVersion::LATEST));
-            if let Some(margin) = tied_count.checked_sub(stock.count.into()) {
-                *stock = MinStock { count: named_count.saturating_sub(margin) as u32, ..named };
-            }
-        }
-        Ok(())
     }
 
     /// Returns the sale of `item` of `seller` to `offer`, and the proceeds that it signs.

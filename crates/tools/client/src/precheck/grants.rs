@@ -19,10 +19,6 @@ impl Client {
             .filter(|operation| matches!(operation, MarketOperation::CreateGrant { .. }))
             .count() as u32;
         let state = self.highest_state.lock().expect("the reads have verified a state");
-        let version = ProtocolVersion::from_roots(state.get_summary().get_roots());
-        if !version.replaces_expired_grants() {
-            return;
-        }
         for (&account, status) in &mut records.market.account_grants {
             if status.live_count.saturating_add(new_count) <= MAX_LIVE_GRANT_COUNT {
                 continue;

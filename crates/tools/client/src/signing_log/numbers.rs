@@ -17,7 +17,7 @@ const NUMBERS_PER_FILE: u64 = 4096;
 /// one request is signed again.
 pub fn compute_request_hash(body: &TransactionBody) -> Hash {
     let steps = Vec::from_iter(iter_steps(body).map(|mut step| {
-        // A client adapts this bound to the chain's version before it signs.
+        // This bound follows the stock, which a repeated request reads again.
         if let Operation::Market(operation) = &mut step.operation
             && let MarketOperation::Play(request) = &mut **operation
         {

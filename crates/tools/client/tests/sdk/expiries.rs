@@ -91,17 +91,13 @@ async fn grant_has_ended_only_once_its_expiry_is_confirmed() {
 }
 
 #[tokio::test]
-async fn expired_grants_block_no_new_one_from_version_5() {
-    for (version, fault, expected) in [
-        (4, Fault::Honest, Some(Failure::GrantLimitExceeded)),
-        (5, Fault::Honest, None),
-        (5, Fault::FalseIndex, None),
-    ] {
-        let chain = create_resumed_chain(version, PAUSE_MS);
+async fn expired_grants_block_no_new_one() {
+    for fault in [Fault::Honest, Fault::FalseIndex] {
+        let chain = create_resumed_chain(5, PAUSE_MS);
         let client = connect_client(&chain, &[fault]).await;
         let transaction =
             client.sign_operation(&create_signer(1), build_grant_until(1 << 50)).await;
-        assert_eq!(predict_and_execute(&chain, &client, transaction.unwrap()).await, expected);
+        assert_eq!(predict_and_execute(&chain, &client, transaction.unwrap()).await, None);
     }
 }
 

@@ -58,24 +58,18 @@ async fn history_continues_after_a_later_operation() {
 }
 
 #[tokio::test]
-async fn history_has_returns_unless_the_node_refuses_their_parameter() {
+async fn history_has_returns() {
     let entry =
         json!({ "kind": "return", "height": 1, "draw": 2, "table": null, "prize": { "item": 3 } });
-    for knows_returns in [true, false] {
-        let page = json!({ "height": 1, "entries": [entry] });
-        let client = connect_scripted_node(move |line| match line.contains("returns=true") {
-            true if knows_returns => (200, page.to_string()),
-            true => {
-                (400, json!({ "code": "invalid_request", "message": "", "height": 1 }).to_string())
-            }
-            false => (200, json!({ "height": 1, "entries": [] }).to_string()),
-        })
-        .await;
-        let list = List::for_history(AccountId(1));
-        let entries =
-            client.get_unverified_list(&list, ListOptions::default()).await.unwrap().entries;
-        assert_eq!(json!(entries), json!(Vec::from_iter(knows_returns.then_some(&entry))));
-    }
+    let page = json!({ "height": 1, "entries": [entry] });
+    let client = connect_scripted_node(move |line| match line.contains("returns=true") {
+        true => (200, page.to_string()),
+        false => (200, json!({ "height": 1, "entries": [] }).to_string()),
+    })
+    .await;
+    let list = List::for_history(AccountId(1));
+    let entries = client.get_unverified_list(&list, ListOptions::default()).await.unwrap().entries;
+    assert_eq!(json!(entries), json!([entry]));
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use dervanta_client::{
     Client, ClientError, compute_effects, compute_request_hash, create_play_request,
-    find_top_prize, list_tied_prizes, require_top_prizes,
+    find_top_prize, require_top_prizes,
 };
 use dervanta_ledger_fixture::market::*;
 use dervanta_types::*;
@@ -273,13 +273,11 @@ fn create_tied_table() -> PrizeTable {
 }
 
 #[test]
-fn names_the_prizes_that_tie_with_the_top_prize() {
+fn top_prize_is_the_first_remaining_one_of_a_tie() {
     let mut table = create_tied_table();
     assert_eq!(find_top_prize(&table), Some(MinStock { outcome_index: 1, count: 1 }));
-    assert_eq!(list_tied_prizes(&table), [2]);
     table.remaining_counts[1] = 0;
     assert_eq!(find_top_prize(&table), Some(MinStock { outcome_index: 2, count: 1 }));
-    assert!(list_tied_prizes(&table).is_empty());
 }
 
 #[test]
@@ -287,9 +285,8 @@ fn purchase_protects_all_tied_top_prizes() {
     let mut table = create_tied_table();
     let stock = create_play_request(TableId(0), &table, 1, AccountId(1)).min_stock.unwrap();
     assert_eq!((Vec::from_iter(stock.iter_outcomes(&table.terms)), stock.count), (vec![1, 2], 2));
-    assert_eq!(require_top_prizes(&table, ProtocolVersion::V4), find_top_prize(&table));
     table.remaining_counts[2] = 0;
-    assert_eq!(require_top_prizes(&table, ProtocolVersion::V5), find_top_prize(&table));
+    assert_eq!(require_top_prizes(&table), find_top_prize(&table));
 }
 
 #[test]
@@ -311,41 +308,38 @@ fn play_among_tied_prizes_has_a_known_effect() {
 }
 
 #[tokio::test]
-async fn play_among_tied_prizes_applies_in_both_versions() {
-    for (version, outcome_index, count) in [(4, 1, 3), (5, MinStock::TIES_FLAG + 1, 6)] {
-        let chain = create_chain(600_000);
-        chain.lock().version = version;
-        let client = connect_client(&chain, &[Fault::Honest]).await;
-        let outcomes = [(9, TablePrize::Nothing), (3, EDITION), (3, build_amount_prize(0, 5))];
-        for operation in
-            [build_royalty_collection(9, 0), build_table(TableKind::Series, (0, 1), &outcomes)]
-        {
-            execute_operation(&chain, &client, operation).await;
-        }
-        let table = client.get_playable_table(TableId(0)).await.unwrap().value;
-        let request = create_play_request(TableId(0), &table, 1, AccountId(1));
-        let sign_play = async |request| {
-            let play = MarketOperation::Play(request).into();
-            client.sign_operation(&create_signer(1), play).await.unwrap().body
-        };
-        let min_stock = Some(MinStock { outcome_index, count });
-        let expected = MarketOperation::Play(PlayRequest { min_stock, ..request });
-        let body = sign_play(request).await;
-        assert_eq!(body.operation, expected.into());
-        // A repeated ordered list compares its entries with what was signed.
-        let entry =
-            TransactionBody { operation: MarketOperation::Play(request).into(), ..body.clone() };
-        assert_eq!(compute_request_hash(&body), compute_request_hash(&entry));
-
-        // The player has seen one prize more than the table has.
-        let min_stock = request.min_stock.map(|stock| MinStock { count: 7, ..stock });
-        let outdated = sign_play(PlayRequest { min_stock, ..request }).await;
-        let prediction = client.predict_failure(&outdated).await.unwrap();
-        assert_eq!(prediction.map(|cause| cause.failure), Some(Failure::StockBelowMinimum));
-        let (_, receipt) =
-            execute_operation(&chain, &client, MarketOperation::Play(request).into()).await;
-        assert_eq!(get_failure(receipt.outcome), None);
+async fn play_among_tied_prizes_applies_unless_their_stock_has_fallen() {
+    let chain = create_chain(600_000);
+    let client = connect_client(&chain, &[Fault::Honest]).await;
+    let outcomes = [(9, TablePrize::Nothing), (3, EDITION), (3, build_amount_prize(0, 5))];
+    for operation in
+        [build_royalty_collection(9, 0), build_table(TableKind::Series, (0, 1), &outcomes)]
+    {
+        execute_operation(&chain, &client, operation).await;
     }
+    let table = client.get_playable_table(TableId(0)).await.unwrap().value;
+    let request = create_play_request(TableId(0), &table, 1, AccountId(1));
+    let sign_play = async |request| {
+        let play = MarketOperation::Play(request).into();
+        client.sign_operation(&create_signer(1), play).await.unwrap().body
+    };
+    let min_stock = Some(MinStock { outcome_index: MinStock::TIES_FLAG + 1, count: 6 });
+    let expected = MarketOperation::Play(PlayRequest { min_stock, ..request });
+    let body = sign_play(request).await;
+    assert_eq!(body.operation, expected.into());
+    // A repeated ordered list compares its entries with what was signed.
+    let operation = MarketOperation::Play(PlayRequest { min_stock: None, ..request }).into();
+    let entry = TransactionBody { operation, ..body.clone() };
+    assert_eq!(compute_request_hash(&body), compute_request_hash(&entry));
+
+    // The player has seen one prize more than the table has.
+    let min_stock = request.min_stock.map(|stock| MinStock { count: 7, ..stock });
+    let outdated = sign_play(PlayRequest { min_stock, ..request }).await;
+    let prediction = client.predict_failure(&outdated).await.unwrap();
+    assert_eq!(prediction.map(|cause| cause.failure), Some(Failure::StockBelowMinimum));
+    let (_, receipt) =
+        execute_operation(&chain, &client, MarketOperation::Play(request).into()).await;
+    assert_eq!(get_failure(receipt.outcome), None);
 }
 
 #[tokio::test]

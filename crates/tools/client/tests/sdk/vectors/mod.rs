@@ -44,11 +44,6 @@ fn matches_committed_ledger_vectors() {
     check_file("ledger-vectors.jsonl", &ledger::format_cases(ProtocolVersion::LATEST));
 }
 
-#[test]
-fn matches_committed_ledger_vectors_of_version_4() {
-    check_file("ledger-vectors-version-4.jsonl", &ledger::format_cases(ProtocolVersion::V4));
-}
-
 fn check_file(name: &str, text: &str) {
     let path = format!("{VECTORS_DIRECTORY}/{name}");
     if env::var_os("DERVANTA_UPDATE_VECTORS").is_some() {

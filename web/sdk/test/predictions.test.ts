@@ -1,10 +1,9 @@
-/** The predictions that differ between protocol versions 4 and 5. */
+/** Predictions of expiries, grant limits, repeated plays and the surcharge of item prizes. */
 
 import { expect, test } from 'vitest';
 
 import { predictFailure } from '../src/calls/precheck.js';
 import type { Reader } from '../src/calls/reader.js';
-import { adaptMinStocks } from '../src/calls/tied-prizes.js';
 import { ClientError } from '../src/errors.js';
 import {
   buildPlay,
@@ -28,11 +27,7 @@ const TABLE = {
 } as PrizeTable;
 
 /** Account 0 has 32 grants, of which an index lists `listedCount`. Without that, there is no index. */
-function createReader(
-  protocolVersion: number,
-  listedCount?: number,
-  confirmedTimeMs = CONFIRMED_TIME_MS,
-) {
+function createReader(listedCount?: number, confirmedTimeMs = CONFIRMED_TIME_MS) {
   const records: Record<string, unknown> = {
     'accounts/0': { publicKey: PUBLIC_KEY, balance: 9999n },
     'accounts/0/grant-status': { version: 0n, minGrant: 0, liveCount: 32, createdCount: 32 },
@@ -43,8 +38,7 @@ function createReader(
     confirmedTimeMs,
     roundIntervalMs: ROUND_INTERVAL_MS,
     prices: PRICES,
-    protocolVersion,
-    extension: { roots: [{ kind: 3, root: { leafCount: protocolVersion - 4 } }] },
+    extension: { roots: [] },
   };
   const readPage = () =>
     listedCount === undefined
@@ -61,7 +55,6 @@ function createReader(
     getRecentContext: () => Promise.resolve(context),
     findRecord: (table: { getPath(id: number): string }, id: number) =>
       Promise.resolve({ record: records[table.getPath(id)] }),
-    findPlayableTable: () => Promise.resolve({ record: TABLE }),
   } as unknown as Reader;
 }
 
@@ -85,38 +78,24 @@ test('an expiry is final only by the confirmed time', async () => {
     'unexpired',
     'unexpired',
   ]);
-  expect(await predictGrant(createReader(4), TIMESTAMP_MS)).toBe('expiry_time_passed');
-  expect(await predictGrant(createReader(5), TIMESTAMP_MS)).toBe('sales_suspended');
-  expect(await predictGrant(createReader(5), CONFIRMED_TIME_MS)).toBe('expiry_time_passed');
+  expect(await predictGrant(createReader(), TIMESTAMP_MS)).toBe('sales_suspended');
+  expect(await predictGrant(createReader(), CONFIRMED_TIME_MS)).toBe('expiry_time_passed');
 });
 
 test.each([
-  [4, 31, CONFIRMED_TIME_MS, 'grant_limit_exceeded'],
-  [5, 31, CONFIRMED_TIME_MS, undefined],
-  [5, 32, CONFIRMED_TIME_MS, 'grant_limit_exceeded'],
-  [5, undefined, CONFIRMED_TIME_MS, undefined],
-  [5, undefined, TIMESTAMP_MS, 'grant_limit_exceeded'],
+  [31, CONFIRMED_TIME_MS, undefined],
+  [32, CONFIRMED_TIME_MS, 'grant_limit_exceeded'],
+  [undefined, CONFIRMED_TIME_MS, undefined],
+  [undefined, TIMESTAMP_MS, 'grant_limit_exceeded'],
 ])(
-  'version %i with %s unexpired grants at the confirmed time %i predicts %s',
-  async (version, listedCount, confirmedTimeMs, expected) => {
-    const reader = createReader(version, listedCount, confirmedTimeMs);
+  'predicts for %s unexpired grants at the confirmed time %i: %s',
+  async (listedCount, confirmedTimeMs, expected) => {
+    const reader = createReader(listedCount, confirmedTimeMs);
     expect(await predictGrant(reader, 2 ** 50)).toBe(expected);
   },
 );
 
-test('version 4 gets a bound over the first tied prize, unless the stock has fallen', async () => {
-  const adaptStock = async (version: number, remainingCounts: number[], salt?: number) => {
-    const operation = buildPlay(0, { ...TABLE, remainingCounts }, 0);
-    const plan = { steps: [{ signer: { type: 'account', id: 0 } as const, operation }] };
-    return (await adaptMinStocks(createReader(version), plan, { salt })).steps[0]?.operation;
-  };
-  expect(await adaptStock(5, [2, 3])).toMatchObject({ minStock: { outcomeIndex: 128, count: 5 } });
-  expect(await adaptStock(4, [2, 3])).toMatchObject({ minStock: { outcomeIndex: 0, count: 2 } });
-  expect(await adaptStock(4, [3, 3])).toMatchObject({ minStock: { outcomeIndex: 128, count: 6 } });
-  await expect(adaptStock(4, [2, 3], 1)).rejects.toThrow('findTopPrizeStock(table, 4)');
-});
-
-test('a play remains the same entry of an ordered list with the bound of version 4', () => {
+test('a play remains the same entry of an ordered list with another bound', () => {
   const play = { ...buildPlay(0, TABLE, 0), asset: 0 };
   const [digest, ...others] = [{}, { minStock: { outcomeIndex: 0, count: 2 } }, { count: 2 }].map(
     (change) => computeRequestDigest(createBody({ ...play, ...change })),
@@ -134,19 +113,17 @@ test('item prizes have a surcharge, which leaves the maximum fee of a salted cal
     closeTimeMs: 1n,
     prizes,
   });
-  const quoteDraw = (protocolVersion: number, fixedPrices?: typeof PRICES) =>
+  const quoteDraw = (fixedPrices?: typeof PRICES, omitsPrizeSurcharge = false) =>
     quoteBody(body, {
       height: 9,
       roundIntervalMs: ROUND_INTERVAL_MS,
       prices: fixedPrices ?? PRICES,
-      protocolVersion,
+      omitsPrizeSurcharge,
       fixedPrices,
     });
-  expect(quoteDraw(5).fee - quoteDraw(4).fee).toBe(99n);
-  // Version 5 can activate while the transaction is pending.
-  expect(quoteDraw(4).maxFee).toBe(quoteDraw(5).maxFee);
+  expect(quoteDraw().fee - quoteDraw(undefined, true).fee).toBe(99n);
   // This is the default maximum of the SDK of version 4.
-  expect(quoteDraw(5, PRICES).maxFee).toBe(5836n);
-  const { fee, maxFee } = quoteDraw(5, { spaceUnit: 1n, stateByte: 0n });
+  expect(quoteDraw(PRICES).maxFee).toBe(5836n);
+  const { fee, maxFee } = quoteDraw({ spaceUnit: 1n, stateByte: 0n });
   expect(maxFee).toBeGreaterThan(fee);
 });
