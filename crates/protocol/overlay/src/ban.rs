@@ -24,6 +24,8 @@ pub enum BanCause {
     InvalidHeader { height: Height, block_id: BlockId },
     /// An invalid share of a group signature of this height.
     InvalidShare(Height),
+    /// A share of a group signature of this height, from a validator outside that group.
+    NonMemberShare(Height),
     /// A collector's offer without a member's qualifying ticket.
     InvalidOffer(Height),
     /// An invalid beacon, notarization or state certificate of this height.
@@ -81,6 +83,7 @@ impl BanCause {
             Self::InvalidProposal { .. } => "invalid_proposal",
             Self::InvalidHeader { .. } => "invalid_header",
             Self::InvalidShare(_) => "invalid_share",
+            Self::NonMemberShare(_) => "non_member_share",
             Self::InvalidGroupSignature(_) => "invalid_group_signature",
             Self::InvalidVote(_) => "invalid_vote",
             Self::InvalidRowAggregate(_) => "invalid_row_aggregate",
@@ -134,6 +137,7 @@ impl BanCause {
                 BanFields { height: Some(height), index: Some(index), ..empty }
             }
             Self::InvalidShare(height)
+            | Self::NonMemberShare(height)
             | Self::InvalidOffer(height)
             | Self::InvalidGroupSignature(height)
             | Self::InvalidBlockOutline(height)

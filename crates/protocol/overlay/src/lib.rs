@@ -13,7 +13,7 @@ mod token_bucket;
 pub use ban::{BAN_DURATION, BanCause, BanFields};
 pub use clock::{Clock, Now, Retry};
 pub use grid::{Grid, SECTOR_COUNT, list_line_peers};
-pub use guests::{FIRST_GUEST_ID, UNREGISTERED_ID, is_guest};
+pub use guests::{FIRST_GUEST_ID, FIRST_SEED_ID, UNREGISTERED_ID, is_guest, is_registered};
 pub use region_finder::{RegionChoice, RegionContext, RegionFinder};
 pub use regions::{RegionSizes, sort_rows_by_region};
 pub use request_budget::RequestBudget;

@@ -8,12 +8,14 @@ use dervanta_consensus::{FIRST_GUEST_ID, Input, Overlay};
 use dervanta_crypto::Hash;
 use dervanta_membership::{Membership, Validator, ValidatorStage, ValidatorStatus};
 use dervanta_network::{Peer, PeerId, PeerKey};
+use dervanta_overlay::FIRST_SEED_ID;
 use dervanta_types::{Height, ValidatorId};
 use tracing::info;
 
 use crate::interface::{Host, Output};
 use crate::state_inputs::StateInputs;
 
+const _: () = assert!(FIRST_SEED_ID.0 == PeerId::FIRST_SEED.0);
 const _: () = assert!(FIRST_GUEST_ID.0 == PeerId::FIRST_GUEST.0);
 
 /// Returns how the transport reaches `validator`. It displays as the value of `--seed`.

@@ -1,7 +1,7 @@
 //! The group's three threshold signatures: beacon, notarization and state certificate.
 
 use dervanta_crypto::{BlsSignature, Hash};
-use dervanta_overlay::{BanCause, Retry};
+use dervanta_overlay::{BanCause, Retry, is_registered};
 use dervanta_types::{Height, ValidatorId, compute_beacon_message, compute_notarization_message};
 
 use super::Replica;
@@ -105,9 +105,16 @@ impl Replica {
         share: BlsSignature,
     ) {
         let Some((roles, _)) = self.round.find_open_subject(&self.env, subject) else { return };
-        if let Some(member_index) = roles.get_member_index(peer)
-            && (roles.collectors.contains(self.env.local_id)
-                || self.volunteers.has_offered(subject.get_group_height()))
+        let Some(member_index) = roles.get_member_index(peer) else {
+            // Final blocks and their unique beacons determine the group, so a correct sender agrees
+            // on it. Only an outdated address book gives a member an unregistered ID.
+            if is_registered(peer) {
+                self.env.ban_peer(peer, BanCause::NonMemberShare(subject.get_height()));
+            }
+            return;
+        };
+        if roles.collectors.contains(self.env.local_id)
+            || self.volunteers.has_offered(subject.get_group_height())
         {
             self.round.share_collector.add_share(subject, peer, member_index, share);
             self.start_combining(subject);

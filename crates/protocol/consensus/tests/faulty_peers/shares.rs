@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use dervanta_consensus::*;
 use dervanta_crypto::{BlsSignature, Hash};
+use dervanta_overlay::FIRST_SEED_ID;
 use dervanta_types::*;
 
 use crate::support::*;
@@ -123,4 +124,36 @@ fn collector_uses_a_known_invalid_sender_at_a_retry() {
     host.poll_after(Duration::from_secs(1));
     deliver_signed_shares(&mut host, Height(3), &[(2, 2)]);
     assert_eq!(run_jobs(&mut host), (true, vec![]));
+}
+
+/// Returns the peers that a collector bans for two shares of `subject` from `sender`.
+fn list_bans_for_shares(sender: ValidatorId, subject: Subject) -> Vec<ValidatorId> {
+    let mut host = Host::new(ValidatorId(0));
+    (0..2)
+        .for_each(|_| host.deliver_message(sender, Message::Share(subject, BlsSignature([0; 48]))));
+    run_jobs(&mut host).1
+}
+
+#[test]
+fn bans_a_non_member_once_for_shares_of_an_open_subject() {
+    let notarization = Subject::Notarization(Height(1), View(0), BlockId([7; 32]));
+    for subject in [notarization, Subject::Beacon(Height(2))] {
+        assert_eq!(list_bans_for_shares(ValidatorId(9), subject), [ValidatorId(9)], "{subject:?}");
+    }
+}
+
+/// Each of these senders can be a correct member of the subject's group.
+#[test]
+fn bans_nobody_for_a_share_of_an_unknown_group_or_from_an_unregistered_id() {
+    let next_notarization = Subject::Notarization(Height(2), View(0), BlockId([7; 32]));
+    for (sender, subject) in [
+        (ValidatorId(9), Subject::Beacon(Height(1))),
+        (ValidatorId(9), Subject::Beacon(Height(3))),
+        (ValidatorId(9), Subject::State(Height(1))),
+        (ValidatorId(9), next_notarization),
+        (FIRST_SEED_ID, Subject::Beacon(Height(2))),
+        (FIRST_GUEST_ID, Subject::Beacon(Height(2))),
+    ] {
+        assert_eq!(list_bans_for_shares(sender, subject), [], "{sender} {subject:?}");
+    }
 }
