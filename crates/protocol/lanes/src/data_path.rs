@@ -35,7 +35,7 @@ impl DataPath {
     /// Starts at `tip`. `seed` is the source of random choices.
     pub fn new(chain_id: ChainId, tip: ChainTip, seed: Hash) -> Self {
         let env = Environment::new(chain_id, tip, seed);
-        let (mempool, dissemination) = (Mempool::new(&env), Dissemination::new(&env));
+        let (mempool, dissemination) = (Mempool::new(&env, &seed), Dissemination::new(&env));
         let (local_ticket, isolation, links, mempool_idle_end) = Default::default();
         let mut data_path =
             Self { env, mempool, dissemination, local_ticket, isolation, links, mempool_idle_end };

@@ -136,6 +136,13 @@ impl Batch {
         ids
     }
 
+    /// Returns the signatures of each entry, in the order of [`Entry::iter_signatures`].
+    pub fn iter_entry_signatures(&self) -> impl Iterator<Item = &[[u8; 64]]> {
+        let ends = self.offsets.iter().skip(1).copied().chain([self.bytes.len() as u32]);
+        (self.body_ends.iter().zip(ends))
+            .map(|(&start, end)| self.bytes[start as usize..end as usize].as_chunks().0)
+    }
+
     /// Decodes the entries.
     pub fn iter_entries(&self) -> impl ExactSizeIterator<Item = Entry> {
         self.offsets.iter().map(|&offset| self.decode_entry(offset))

@@ -163,9 +163,13 @@ impl Backlog {
         self.waiting_entries.remove(id);
     }
 
-    /// Removes the entries that a new block has brought within the window of their lane.
-    pub fn remove_covered_entries(&mut self, env: &Environment, coverage: &Coverage) {
-        let ids = self.waiting_entries.keys().filter(|id| coverage.covers_entry(env, id));
+    /// Records that a lane holds each entry that `is_covered`.
+    pub fn remove_covered_entries(
+        &mut self,
+        env: &Environment,
+        is_covered: impl Fn(&TransactionId) -> bool,
+    ) {
+        let ids = self.waiting_entries.keys().filter(|id| is_covered(id));
         Vec::from_iter(ids.copied()).iter().for_each(|id| self.remove_entry(env.get_time(), id));
     }
 

@@ -163,7 +163,7 @@ impl Candidates {
                 .filter(|class| is_next_entry_within(env, class, max_bytes, has_capacity));
             let class = classes.min_by_key(|class| class.published_bytes)?;
             let (weight, (id, entry)) = class.queue.pop_value()?;
-            if !coverage.covers_entry(env, &id)
+            if !coverage.covers_entry(env, &id, &entry)
                 && entry.get_expiry() > env.tip.height
                 && has_current_keys(env, self.records.get(&id), &entry)
             {
@@ -196,7 +196,7 @@ impl Candidates {
         for (index, queue) in queues.iter().enumerate() {
             let end_bytes = total_bytes + (max_bytes - total_bytes) / (queues.len() - index);
             let values = queue.iter_values().filter(|(_, (id, entry))| {
-                !coverage.covers_entry(env, id)
+                !coverage.covers_entry(env, id, entry)
                     && has_current_keys(env, self.records.get(id), entry)
             });
             for (weight, (_, entry)) in values {

@@ -1,13 +1,14 @@
 //! What the batches show: which entries are on their way into a block, and which terms take more.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use dervanta_types::{Height, LANE_COUNT, LaneBatch, Term, TermId, TransactionId};
+use dervanta_crypto::Hash;
+use dervanta_types::{Entry, Height, LANE_COUNT, LaneBatch, Term, TermId, TransactionId};
 use foldhash::HashMap;
 
 use super::activity::Activity;
+use super::fingerprint::{Fingerprint, FingerprintKey};
 use crate::environment::Environment;
 use crate::limits::{INCLUSION_DELAY_COUNT, WINDOW_BATCH_COUNT};
 
@@ -21,24 +22,27 @@ const FULL_DUPLICATE_LOAD: f64 = 1.0 / 32.0;
 /// Retries take one lane at a time while half of the lanes spend this part of their rate on duplicates.
 const MAX_WIDE_DUPLICATE_LOAD: f64 = 1.0 / 256.0;
 
-/// The first half of a transaction's ID. Finding another transaction with it takes 2^128 hashes.
-type IdPrefix = [u8; 16];
+/// The ID and the signatures of an entry in a batch.
+pub(super) type BatchEntry<'a> = (&'a TransactionId, &'a [[u8; 64]]);
 
-fn get_prefix(id: &TransactionId) -> IdPrefix {
-    *id.0.first_chunk().expect("an ID has 32 bytes")
+fn iter_batch_entries<'a>(
+    env: &Environment,
+    batch: &'a LaneBatch,
+) -> impl Iterator<Item = BatchEntry<'a>> + use<'a> {
+    batch.payload.get_entry_ids(&env.chain_id).iter().zip(batch.payload.iter_entry_signatures())
 }
 
-/// Returns the IDs of the entries of `batch`, without the stale ones. A stale entry is a no-op, so it
-/// must not stop a copy that has current signatures.
-fn list_current_ids<'a>(env: &Environment, batch: &'a LaneBatch) -> Cow<'a, [TransactionId]> {
+/// Returns the entries of `batch`, without the stale ones. A stale entry is a no-op, so it must not
+/// stop a copy whose signatures are current.
+fn list_current_entries<'a>(env: &Environment, batch: &'a LaneBatch) -> Vec<BatchEntry<'a>> {
     let (keys, check_height) = (&env.tip.keys, batch.header.check_height);
-    let ids = batch.payload.get_entry_ids(&env.chain_id);
+    let entries = iter_batch_entries(env, batch);
     if keys.get_max_key_change_height() <= check_height {
-        return ids.into();
+        return entries.collect();
     }
-    let entries = ids.iter().zip(batch.payload.iter_entries());
+    let entries = entries.zip(batch.payload.iter_entries());
     let entries = entries.filter(|(_, entry)| !keys.has_stale_signer(entry, check_height));
-    entries.map(|(&id, _)| id).collect()
+    entries.map(|(entry, _)| entry).collect()
 }
 
 /// Where a batch is in a lane.
@@ -97,10 +101,10 @@ impl Progress {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Coverage {
+    fingerprint_key: FingerprintKey,
     /// For each entry, the key of its batch in `locations`.
-    batch_keys: HashMap<IdPrefix, u32>,
+    batch_keys: HashMap<Fingerprint, u32>,
     locations: HashMap<u32, Location>,
     last_batch_key: u32,
     terms: BTreeMap<TermId, Progress>,
@@ -108,6 +112,12 @@ pub(super) struct Coverage {
 }
 
 impl Coverage {
+    pub fn new(seed: &Hash) -> Self {
+        let (batch_keys, locations, last_batch_key, terms, activity) = Default::default();
+        let fingerprint_key = FingerprintKey::new(seed);
+        Self { fingerprint_key, batch_keys, locations, last_batch_key, terms, activity }
+    }
+
     /// Records the arrival of a batch. A lagging node verifies only old ones, perhaps of ended terms.
     pub fn record_announcement(&mut self, env: &Environment, batch: &LaneBatch) {
         self.terms.entry(batch.header.term).or_default().last_batch_time = env.get_time();
@@ -115,15 +125,15 @@ impl Coverage {
         self.add_batch(env, batch);
     }
 
-    /// Records that `batch` is valid, and returns the IDs of its entries that can execute, and the
-    /// time for which the node has deferred its verification.
+    /// Records that `batch` has passed its verification, and returns its entries that can execute, and
+    /// the time for which the node has deferred its verification.
     pub fn record_verification<'a>(
         &mut self,
         env: &Environment,
         batch: &'a LaneBatch,
-    ) -> (Cow<'a, [TransactionId]>, Duration) {
-        let ids = list_current_ids(env, batch);
-        let Some(key) = self.add_batch(env, batch) else { return (ids, Duration::ZERO) };
+    ) -> (Vec<BatchEntry<'a>>, Duration) {
+        let entries = list_current_entries(env, batch);
+        let Some(key) = self.add_batch(env, batch) else { return (entries, Duration::ZERO) };
         let progress = self.terms.entry(batch.header.term).or_default();
         progress.invalid_sequence.take_if(|sequence| *sequence <= batch.header.sequence);
         let location = self.locations.get_mut(&key).expect("each key has a location");
@@ -135,24 +145,29 @@ impl Coverage {
         location.height =
             height.max(location.height).max(batch.header.check_height.min(env.tip.height));
         let covered_count = location.unverified.take().map(|unverified| unverified.covered_count);
-        let all_ids = batch.payload.get_entry_ids(&env.chain_id);
-        if covered_count != Some(all_ids.len()) || ids.len() != all_ids.len() {
+        let entry_count = batch.payload.count_entries();
+        if covered_count != Some(entry_count) || entries.len() != entry_count {
             // A signer's key may have changed, and the first batch with an entry may be invalid.
-            for prefix in all_ids.iter().map(get_prefix) {
+            for (id, signatures) in iter_batch_entries(env, batch) {
+                let fingerprint = self.fingerprint_key.compute_fingerprint(id, signatures);
                 if self
                     .batch_keys
-                    .get(&prefix)
+                    .get(&fingerprint)
                     .is_some_and(|&first_key| first_key == key || !self.is_reliable(env, first_key))
                 {
-                    self.batch_keys.remove(&prefix);
+                    self.batch_keys.remove(&fingerprint);
                 }
             }
-            ids.iter().for_each(|id| _ = self.batch_keys.entry(get_prefix(id)).or_insert(key));
+            for &(id, signatures) in &entries {
+                let fingerprint = self.fingerprint_key.compute_fingerprint(id, signatures);
+                self.batch_keys.entry(fingerprint).or_insert(key);
+            }
         }
-        (ids, deferral)
+        (entries, deferral)
     }
 
-    /// Ends the coverage by a batch that has failed its verification, and by its successors.
+    /// Ends the coverage by an invalid batch and by its successors, even if the node has verified its
+    /// shard's part of them.
     pub fn record_invalid_batch(&mut self, term: TermId, sequence: u32) {
         let invalid_sequence = &mut self.terms.entry(term).or_default().invalid_sequence;
         *invalid_sequence = Some(invalid_sequence.map_or(sequence, |first| first.min(sequence)));
@@ -176,14 +191,15 @@ impl Coverage {
         progress.end_offset += weight as u64;
         progress.batches.push_back((sequence, key));
         let (check_height, end_offset) = (progress.check_height, progress.end_offset);
-        let ids = list_current_ids(env, batch);
-        let (mut covered_count, mut duplicate_count) = (ids.len(), 0);
-        for prefix in ids.iter().map(get_prefix) {
-            let Some(first_key) = self.batch_keys.insert(prefix, key) else { continue };
+        let entries = list_current_entries(env, batch);
+        let (mut covered_count, mut duplicate_count) = (entries.len(), 0);
+        for &(id, signatures) in &entries {
+            let fingerprint = self.fingerprint_key.compute_fingerprint(id, signatures);
+            let Some(first_key) = self.batch_keys.insert(fingerprint, key) else { continue };
             let is_duplicate = first_key == key || self.is_reliable(env, first_key);
             // One invalid batch after another would otherwise keep the entry out of the lanes.
             if is_duplicate || self.locations[&first_key].unverified.is_some() {
-                self.batch_keys.insert(prefix, first_key);
+                self.batch_keys.insert(fingerprint, first_key);
                 covered_count -= 1;
                 duplicate_count += usize::from(is_duplicate);
             }
@@ -192,7 +208,7 @@ impl Coverage {
         let (height, arrival_time) = (env.tip.height, env.get_time());
         self.locations
             .insert(key, Location { term, sequence, end_offset, height, arrival_time, unverified });
-        self.activity.record_batch(env, header, weight * duplicate_count / ids.len().max(1));
+        self.activity.record_batch(env, header, weight * duplicate_count / entries.len().max(1));
         Some(key)
     }
 
@@ -221,14 +237,21 @@ impl Coverage {
         self.terms.entry(term).or_default().has_equivocated = true;
     }
 
-    /// Returns whether a coming block must hold `id`, so that nobody needs to send it again.
-    pub fn covers_entry(&self, env: &Environment, id: &TransactionId) -> bool {
-        self.find_covering_term(env, id).is_some()
+    /// Returns whether a coming block must hold the bytes of `entry`, whose ID is `id`, so that
+    /// nobody needs to send it again.
+    pub fn covers_entry(&self, env: &Environment, id: &TransactionId, entry: &Entry) -> bool {
+        self.find_covering_term(env, id, entry).is_some()
     }
 
-    /// Returns the term of the first batch that covers `id`.
-    pub fn find_covering_term(&self, env: &Environment, id: &TransactionId) -> Option<TermId> {
-        let key = self.batch_keys.get(&get_prefix(id))?;
+    /// Returns the term of the first batch that covers `entry`, whose ID is `id`.
+    pub fn find_covering_term(
+        &self,
+        env: &Environment,
+        id: &TransactionId,
+        entry: &Entry,
+    ) -> Option<TermId> {
+        let fingerprint = self.fingerprint_key.compute_fingerprint(id, entry.iter_signatures());
+        let key = self.batch_keys.get(&fingerprint)?;
         self.is_reliable(env, *key).then(|| self.locations[key].term)
     }
 
@@ -342,12 +365,12 @@ impl Coverage {
         let location = &self.locations[&batch_key];
         let progress = &self.terms[&location.term];
         let awaits_verification = |unverified: Unverified| {
-            progress.invalid_sequence.is_none_or(|sequence| location.sequence < sequence)
-                && (unverified.check_height <= env.tip.height.max(self.activity.check_height)
-                    || env.get_time()
-                        < location.arrival_time + EARLY_BATCH_DELAY_COUNT * env.limits.delay)
+            unverified.check_height <= env.tip.height.max(self.activity.check_height)
+                || env.get_time()
+                    < location.arrival_time + EARLY_BATCH_DELAY_COUNT * env.limits.delay
         };
         !progress.has_equivocated
+            && progress.invalid_sequence.is_none_or(|sequence| location.sequence < sequence)
             && location.unverified.is_none_or(awaits_verification)
             && location.term.start_height <= env.tip.height
             && location.end_offset - progress.final_offset <= env.get_max_pending_bytes() as u64

@@ -9,6 +9,7 @@ mod backlog;
 mod candidates;
 mod coverage;
 mod fair_queue;
+mod fingerprint;
 mod forwarding;
 mod producer;
 mod producer_fences;
@@ -19,6 +20,7 @@ mod suspects;
 use std::sync::Arc;
 use std::time::Duration;
 
+use dervanta_crypto::Hash;
 use dervanta_overlay::{RequestBudget, is_guest};
 use dervanta_types::encoding::get_encoded_size;
 use dervanta_types::{Batch, Entry, Height, LaneBatch, TermId, TransactionId, ValidatorId};
@@ -55,7 +57,8 @@ pub(crate) struct Mempool {
 }
 
 impl Mempool {
-    pub fn new(env: &Environment) -> Self {
+    /// `seed` must be secret.
+    pub fn new(env: &Environment, seed: &Hash) -> Self {
         Self {
             router: Router::default(),
             intake: Intake::default(),
@@ -63,7 +66,7 @@ impl Mempool {
             candidates: Candidates::default(),
             producer: Producer::default(),
             producer_fences: ProducerFences::default(),
-            coverage: Coverage::default(),
+            coverage: Coverage::new(seed),
             budget: RequestBudget::new(env.limits.delay),
             suspects: Suspects::default(),
             proposers: Default::default(),
@@ -151,8 +154,8 @@ impl Mempool {
 
     /// Records a verified `batch`.
     pub fn record_batch(&mut self, env: &mut Environment, batch: &LaneBatch) {
-        let (ids, deferral) = self.coverage.record_verification(env, batch);
-        self.router.record_batch(env, &self.coverage, batch.header.term, &ids, deferral);
+        let (entries, deferral) = self.coverage.record_verification(env, batch);
+        self.router.record_batch(env, &self.coverage, batch.header.term, &entries, deferral);
         self.router.backlog.record_batch(env, &batch.payload);
     }
 
@@ -172,7 +175,7 @@ impl Mempool {
         self.coverage.follow_tip(env);
         self.suspects.ban_forgers(env);
         env.update_capacity(self.coverage.does_tip_omit_old_batches(env));
-        self.router.backlog.remove_covered_entries(env, &self.coverage);
+        self.router.remove_covered_backlog(env, &self.coverage);
     }
 
     /// Takes entries from `peer`, which may forward at the rate of two lanes.
@@ -205,7 +208,7 @@ impl Mempool {
             // Retries peak when the node is slowest, so a repeat costs only a hash and a lookup.
             let id = entry.compute_id(&env.chain_id);
             let is_queued = is_local && self.candidates.contains_entry(&id);
-            if !is_queued && !self.coverage.covers_entry(env, &id) {
+            if !is_queued && !self.coverage.covers_entry(env, &id, &entry) {
                 self.intake.add_entry(env, origin, id, entry);
             }
         }

@@ -102,7 +102,8 @@ impl ProducerFences {
     /// Returns the producers' heartbeats that no lane covers, ascending by validator.
     pub fn list_entries(&self, env: &Environment, coverage: &Coverage) -> Vec<Entry> {
         let heartbeats = self.heartbeats.iter().filter(|(validator, held)| {
-            has_scheduled_term(env, **validator) && !coverage.covers_entry(env, &held.id)
+            has_scheduled_term(env, **validator)
+                && !coverage.covers_entry(env, &held.id, &held.entry)
         });
         heartbeats.map(|(_, held)| held.entry.clone()).collect()
     }

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 
 use super::attempts::{Attempts, AvoidedTerms, Destinations, get_sender_index, has_channel};
 use super::backlog::Backlog;
-use super::coverage::Coverage;
+use super::coverage::{BatchEntry, Coverage};
 use super::fair_queue::FairQueue;
 use super::forwarding::Route;
 use super::retry_budget::RetryBudget;
@@ -94,7 +94,7 @@ impl Router {
         }
         self.entries.entry(id).and_modify(|held| held.period = period).or_insert_with(|| {
             queue_entry(&mut self.new_ids, id, &entry);
-            if !coverage.covers_entry(env, &id) {
+            if !coverage.covers_entry(env, &id, &entry) {
                 let (index, weight) = (get_sender_index(&entry), entry.get_weight());
                 self.backlog.add_entry(env.get_time(), id, index, weight);
             }
@@ -142,20 +142,30 @@ impl Router {
         self.channel_tails.retain(|_, id| self.entries.contains_key(id));
     }
 
+    /// Removes from the backlog what a new block has brought within the window of its lane.
+    pub fn remove_covered_backlog(&mut self, env: &Environment, coverage: &Coverage) {
+        self.backlog.remove_covered_entries(env, |id| {
+            self.entries.get(id).is_some_and(|held| coverage.covers_entry(env, id, &held.entry))
+        });
+    }
+
     /// Credits the successes in a verified batch, and measures their latency without the `deferral`
-    /// of its verification.
+    /// of its verification. A copy with other signatures is no success, since it may be corrupted.
     pub fn record_batch(
         &mut self,
         env: &mut Environment,
         coverage: &Coverage,
         term: TermId,
-        ids: &[TransactionId],
+        entries: &[BatchEntry<'_>],
         deferral: Duration,
     ) {
         let (mut latency, mut batch_delays) = (None, Vec::new());
-        for id in ids {
+        for &(id, signatures) in entries {
             let Some(held) = self.entries.get_mut(id) else { continue };
-            if let Some(first_term) = coverage.find_covering_term(env, id) {
+            if !held.entry.iter_signatures().eq(signatures) {
+                continue;
+            }
+            if let Some(first_term) = coverage.find_covering_term(env, id, &held.entry) {
                 if !held.attempts.has_timed_out(term) {
                     self.avoided_terms.remove(&term);
                 }
@@ -268,7 +278,7 @@ impl Router {
             };
             let is_queued = held.attempts.is_queued(env, &destinations)
                 || has_channel(&held.entry) && held.attempts.awaits_full_lane(env, coverage);
-            if !coverage.covers_entry(env, &id) && !is_queued {
+            if !coverage.covers_entry(env, &id, &held.entry) && !is_queued {
                 let is_retry = held.attempts.has_started();
                 let is_cheap = destinations.are_copies_cheap(weight);
                 let may_widen = is_cheap
@@ -325,7 +335,7 @@ impl Router {
         let predecessor = self.entries.get(&predecessor_id)?;
         let entry = &self.entries[&id].entry;
         let deadline = predecessor.deadline.filter(|_| {
-            !coverage.covers_entry(env, &predecessor_id)
+            !coverage.covers_entry(env, &predecessor_id, &predecessor.entry)
                 && !predecessor.attempts.has_tried_first_term(
                     env,
                     destinations,

@@ -4,6 +4,7 @@ mod admission_fairness;
 mod budgets;
 mod capacity;
 mod clients;
+mod corrupted_copies;
 mod dissemination;
 mod faulty_capacity;
 mod faulty_producers;

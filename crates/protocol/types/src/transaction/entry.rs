@@ -40,6 +40,15 @@ impl Entry {
         }
     }
 
+    /// Returns the sender's signature and then the cosignatures. The ID covers all other bytes.
+    pub fn iter_signatures(&self) -> impl Iterator<Item = &[u8; 64]> {
+        let (signature, cosignatures) = match self {
+            Self::Account(transaction) => (&transaction.signature, &*transaction.cosignatures),
+            Self::Validator(transaction) => (&transaction.signature, &[][..]),
+        };
+        std::iter::once(signature).chain(cosignatures).map(|signature| &signature.0)
+    }
+
     /// Returns the account transaction, if the entry is one.
     pub fn into_transaction(self) -> Option<Transaction> {
         match self {
