@@ -74,7 +74,11 @@ fn start_version(state: &mut State, version: ProtocolVersion) {
     match version {
         // A state of version 1 is converted when it is loaded, and version 3 changes no record.
         ProtocolVersion::V1 | ProtocolVersion::V2 | ProtocolVersion::V3 => {}
-        ProtocolVersion::V4 => state.membership.start_version(state.get_parameters().clone()),
-        ProtocolVersion::V5 | ProtocolVersion::V6 => {}
+        // These need no signal, so a prepared block of the parent's version can compete with their
+        // first block, which therefore samples nothing. Shards count from that height too.
+        ProtocolVersion::V4 | ProtocolVersion::V6 => {
+            state.membership.start_version(state.get_parameters().clone());
+        }
+        ProtocolVersion::V5 => {}
     }
 }

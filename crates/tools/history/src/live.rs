@@ -272,12 +272,8 @@ impl History {
 
 /// Applies an upgrade of the wire version, which starts with a header and needs no signals.
 fn activate_version(membership: &mut Membership, header: &Header) {
-    let scheduled_version = membership.get_upgrade().get_version(header.height);
-    if scheduled_version < header.version {
+    if membership.get_upgrade().get_version(header.height) < header.version {
         membership.schedule_version(header.version);
-        // Only version 4 replaces the parameters.
-        if scheduled_version < 4 {
-            membership.start_version(membership.get_parameters().clone());
-        }
+        membership.start_version(membership.get_parameters().clone());
     }
 }

@@ -35,9 +35,8 @@ fn check_upgrade_after_each_height(archive_name: &str) {
         state.check_header(&block.block.header).unwrap();
         state.execute_block(&block);
         assert_eq!(state.tip.version, 6);
-        let has_versions = ProtocolVersion::from_number(source.tip.version).has_record_versions();
-        let expected_count = if has_versions { count_unversioned_items(&source) } else { 0 };
-        assert!(count_unversioned_items(&state) <= expected_count);
+        assert_eq!(state.membership.get_version_height(), height);
+        assert!(source.tip.version >= 4 || count_unversioned_items(&state) == 0);
         source.check_header(&stored_block.block.header).unwrap();
         // The choice between the two versions can follow the beacon, so it must not affect a winner.
         for settled in source.execute_block(&stored_block).executed_block.results.settled_draws {
@@ -158,7 +157,7 @@ fn upgrade_before_at_and_after_a_scheduled_version_3_replaces_that_schedule() {
 }
 
 #[test]
-fn upgrade_before_at_and_after_a_scheduled_version_5_keeps_item_versions_and_sampling() {
+fn upgrade_before_at_and_after_a_scheduled_version_5_keeps_item_versions() {
     let chain = StoredChain::unpack_fixture("version-5/scheduled-devnet.tar.xz");
     let mut source = chain.replay_blocks(chain.load_genesis());
     let activation_height = source.membership.get_upgrade().get_activation_height().unwrap().0;
@@ -176,9 +175,10 @@ fn upgrade_before_at_and_after_a_scheduled_version_5_keeps_item_versions_and_sam
             assert_eq!(state.membership.get_upgrade().get_activation_height(), None);
         }
         assert_eq!(count_unversioned_items(&state), item_count);
-        assert_eq!(state.membership.get_version_height(), version_height);
+        assert_eq!(state.membership.get_version_height(), Height(height));
         source.execute_block(&create_empty_block(&source, scheduled_version));
     }
+    assert_eq!(source.membership.get_version_height(), version_height);
 }
 
 /// Whoever knows the beacon can choose between a prepared block and a fresh one.
@@ -197,4 +197,25 @@ fn pending_plays_of_version_5_have_the_same_results_in_a_block_of_either_version
         (results, state.ledger.get_table(TableId(0)), state.ledger.get_account(AccountId(3)))
     });
     assert_eq!(new_ledger, old_ledger);
+}
+
+#[test]
+fn upgraded_chain_has_one_shard_until_a_later_block_has_fixed_a_set() {
+    let chain = StoredChain::unpack_fixture("version-5/devnet.tar.xz");
+    let mut source = chain.replay_blocks(chain.load_genesis());
+    let mut parameters = source.get_parameters().clone();
+    parameters.extension = parameters.extension.with_value(&ExtensionParameter::MIN_SHARD_SIZE, 2);
+    let epoch_length = parameters.epoch_length;
+    source.membership.start_version(parameters);
+    for _ in 0..3 * epoch_length {
+        source.execute_block(&create_empty_block(&source, 5));
+        let (mut state, first_height) = (source.clone(), source.tip.height.0 + 1);
+        while state.membership.get_shard_plan().is_none() {
+            assert!(state.tip.height.0 < first_height + 3 * epoch_length);
+            execute_empty_block(&mut state);
+        }
+        // The last block of an epoch fixes the set of the epoch after the next.
+        let fixing_height = (first_height + 2).next_multiple_of(epoch_length) - 1;
+        assert_eq!(state.tip.height.0, fixing_height + epoch_length, "from {first_height}");
+    }
 }

@@ -53,11 +53,11 @@ impl StoredDevnet {
         self.devnet.write_manifest().unwrap();
     }
 
-    /// Checks that every node holds the same last block of `version` and the same block after it,
+    /// Checks that nodes 0 to 3 hold the same last block of `version` and the same block after it,
     /// which has the latest version.
     pub async fn assert_upgrade_after(&self, height: Height, version: u32) {
         let mut block_ids = Vec::new();
-        for node in &self.devnet.get_manifest().nodes {
+        for node in &self.devnet.get_manifest().nodes[..4] {
             let client = NodeClient::new(&node.api_url);
             let parent = client.get_block(height).await.unwrap();
             let block = client.get_block(height.get_next()).await.unwrap();
@@ -68,7 +68,7 @@ impl StoredDevnet {
                 [version, PROTOCOL_VERSION]
             );
         }
-        assert_eq!(block_ids, vec![block_ids[0]; block_ids.len()]);
+        assert_eq!(block_ids, [block_ids[0]; 4]);
     }
 
     #[track_caller]

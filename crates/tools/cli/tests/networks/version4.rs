@@ -101,21 +101,20 @@ fn check_market(chain: &StoredDevnet) {
     }
 }
 
-/// Starts every node of the `devnet.tar.xz` of `version`, and uses each of its files.
+/// Starts the four validators of the `devnet.tar.xz` of `version`, and uses each of its files.
 pub async fn check_stored_formats(
     chain: &mut StoredDevnet,
     version: u32,
     answers: Vec<Value>,
     last_stored_height: Height,
 ) {
-    let manifest = chain.devnet.get_manifest();
-    let (chain_id, node_count) = (manifest.chain_id, manifest.nodes.len());
+    let chain_id = chain.devnet.get_manifest().chain_id;
     let report = chain.workspace.run_command(&format_history_command(chain));
     assert_eq!(report["last_height"], LAST_PUBLISHED_HEIGHT);
 
     // Node 1 replays every block, and each header holds the roots that the release computed.
     fs::remove_dir_all(chain.workspace.get_path("devnet/nodes/1/data/snapshots")).unwrap();
-    chain.start_nodes(0..node_count).await;
+    chain.start_nodes(0..4).await;
     chain.assert_upgrade_after(last_stored_height, version).await;
     compare_recorded_answers(chain, answers).await;
     for event in ["history_created", "history_damaged", "history_gap"] {
@@ -142,10 +141,8 @@ fn format_history_command(chain: &StoredDevnet) -> String {
 
 /// Returns the height of the first block of version 6, which node 0 has executed since its start.
 pub async fn wait_for_activation(chain: &StoredDevnet) -> Height {
-    let event = poll_until_some("version 6", async || {
-        let mut events = find_events(&chain.devnet, 0, "version_started").into_iter();
-        events.find(|event| event.get_field::<u32>("version").unwrap() == 6)
-    });
+    let name = "version_started";
+    let event = poll_until_some(name, async || find_events(&chain.devnet, 0, name).pop());
     event.await.get_field("height").unwrap()
 }
 

@@ -5,6 +5,8 @@ use std::fs;
 use std::ops::Range;
 use std::process::{Child, Stdio};
 
+use dervanta_client::NodeClient;
+use dervanta_devnet::testing::wait_until;
 use dervanta_types::Height;
 use serde_json::Value;
 
@@ -29,6 +31,15 @@ async fn continues_from_different_tips_with_every_stored_format() {
     let answers = read_answers_with_expiries(&chain);
     check_stored_formats(&mut chain, 5, answers, LAST_STORED_HEIGHT).await;
     assert_eq!(chain.run_command("validator show 4")["status"], "ejected");
+
+    // The ejected node has only the first blocks.
+    chain.devnet.restart_node(4).unwrap();
+    let url = &chain.devnet.get_manifest().nodes[4].api_url;
+    wait_until("node 4 follows version 6", async || {
+        let status = NodeClient::new(url).get_status().await;
+        status.is_ok_and(|status| status.synced && status.protocol.version == 6)
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
