@@ -79,6 +79,11 @@ impl Configuration {
             node_count.saturating_mul(MEMBERSHIPS_PER_VALIDATOR) / member_count;
         let jump_hold_length =
             flags.jump_hold_length.unwrap_or(defaults.count_rounds(DEFAULT_JUMP_HOLD_MS));
+        let mut extension = ParameterExtension::default()
+            .with_value(&ExtensionParameter::JUMP_HOLD_LENGTH, jump_hold_length);
+        if let Some(min_shard_size) = flags.min_shard_size {
+            extension = extension.with_value(&ExtensionParameter::MIN_SHARD_SIZE, min_shard_size);
+        }
         let bond = flags.bond.unwrap_or(defaults.bond);
         let configuration = Self {
             version: CONFIGURATION_VERSION,
@@ -113,8 +118,7 @@ impl Configuration {
                     .unwrap_or(defaults.upgrade_notice_period),
                 ejection_penalty: Parameters::compute_default_ejection_penalty(bond),
                 recent_draw_bytes: flags.recent_draw_bytes.unwrap_or(defaults.recent_draw_bytes),
-                extension: ParameterExtension::default()
-                    .with_value(&ExtensionParameter::JUMP_HOLD_LENGTH, jump_hold_length),
+                extension,
                 ..defaults
             },
         };
@@ -195,6 +199,7 @@ impl Configuration {
             flags.jump_hold_length,
             parameters.get_jump_hold_length(),
         )?;
+        check_flag("--min-shard-size", flags.min_shard_size, parameters.get_min_shard_size())?;
         check_flag("--ejection-timeout", flags.ejection_timeout, parameters.ejection_timeout)?;
         check_flag(
             "--regions",
@@ -334,6 +339,21 @@ mod tests {
     }
 
     #[test]
+    fn min_shard_size_selects_the_shard_count_and_stays_fixed() {
+        for (min_shard_size, expected_count) in
+            [(None, 1), (Some(5), 8), (Some(20), 2), (Some(21), 1)]
+        {
+            let flags = ChainFlags { nodes: Some(40), min_shard_size, ..Default::default() };
+            let configuration = Configuration::resolve_flags(&flags, Vec::new()).unwrap();
+            assert_eq!(configuration.parameters.compute_shard_count(40), expected_count);
+            configuration.check_flags(&flags).unwrap();
+            let other_flags = ChainFlags { min_shard_size: Some(7), ..flags };
+            let message = configuration.check_flags(&other_flags).unwrap_err().to_string();
+            assert!(message.contains("--min-shard-size"), "{message}");
+        }
+    }
+
+    #[test]
     fn rejects_out_of_range_flags_by_name() {
         let defaults = ChainFlags::default;
         for (flags, expected_name) in [
@@ -342,6 +362,7 @@ mod tests {
             (ChainFlags { accounts: Some(0), ..defaults() }, "--accounts"),
             (ChainFlags { genesis_dealers: Some(129), ..defaults() }, "--genesis-dealers"),
             (ChainFlags { group_size: Some(0), ..defaults() }, "group_size"),
+            (ChainFlags { min_shard_size: Some(0), ..defaults() }, "min_shard_size"),
             (ChainFlags { round_interval: Some(Duration::ZERO), ..defaults() }, "round_interval"),
         ] {
             let message = Configuration::resolve_flags(&flags, Vec::new()).unwrap_err().to_string();

@@ -198,6 +198,10 @@ pub struct ChainFlags {
     #[arg(long, value_name = "N")]
     pub jump_hold_length: Option<u64>,
 
+    /// Fewest validators in one of several verification shards; above half of them, there is one [default: 600]
+    #[arg(long, value_name = "N")]
+    pub min_shard_size: Option<u64>,
+
     /// Regions in genesis: one for each of that many equal, consecutive ranges of nodes
     #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = clap::value_parser!(u8).range(..dervanta_types::REGION_COUNT as i64))]
     pub regions: Vec<u8>,

@@ -10,7 +10,7 @@ use dervanta_membership::{
     MAX_DEALER_COUNT, MIN_VALIDATOR_COUNT, RegistrationError, Validator, validate_parameters,
 };
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{AccountId, Parameters, ValidatorId};
+use dervanta_types::{AccountId, ExtensionParameter, Parameters, ValidatorId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
@@ -124,7 +124,8 @@ fn compare_parameters(text: &str, planned: &Parameters) -> Result<()> {
 }
 
 fn parse_parameters(text: &str) -> Result<Parameters> {
-    let values: Map<String, Value> = serde_json::from_str(text)?;
+    let mut values: Map<String, Value> = serde_json::from_str(text)?;
+    move_extension_parameters(&mut values)?;
     let round_interval_ms = values.get("round_interval_ms").and_then(Value::as_u64);
     let mut parameters = round_interval_ms.map(Parameters::create_defaults).unwrap_or_default();
     let has_ejection_penalty = values.contains_key("ejection_penalty");
@@ -150,6 +151,18 @@ fn parse_parameters(text: &str) -> Result<Parameters> {
         crate::output::print_warning(warning);
     }
     Ok(parameters)
+}
+
+/// Moves each parameter of the object `extension` that `values` states at the top level into it.
+fn move_extension_parameters(values: &mut Map<String, Value>) -> Result<()> {
+    for &ExtensionParameter { name, .. } in ExtensionParameter::ALL {
+        let Some(value) = values.remove(name) else { continue };
+        ensure!(value.is_u64(), "{name} is {value}; expected an unsigned integer");
+        let extension = values.entry("extension").or_insert_with(|| Map::new().into());
+        let extension = extension.as_object_mut().context("extension is not an object")?;
+        ensure!(extension.insert(name.into(), value).is_none(), "{name} is also in extension");
+    }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -184,6 +197,16 @@ mod tests {
     }
 
     #[test]
+    fn reads_min_shard_size_at_the_top_level_or_in_the_extension() {
+        assert_eq!(parse_parameters("{}").unwrap().get_min_shard_size(), 600);
+        let text = r#"{"extension": {"min_shard_size": 5001, "sample_interval": 9}}"#;
+        let parameters = parse_parameters(text).unwrap();
+        assert_eq!(parameters.compute_shard_count(10_000), 1);
+        let text = r#"{"min_shard_size": 5001, "extension": {"sample_interval": 9}}"#;
+        compare_parameters(text, &parameters).unwrap();
+    }
+
+    #[test]
     fn applies_defaults_and_names_invalid_field() {
         let expected = Parameters { group_count: 3, ..Parameters::default() };
         assert_eq!(parse_parameters("{\r\n\r\n\"group_count\": 3}").unwrap(), expected);
@@ -191,6 +214,9 @@ mod tests {
             ("{\n\"group_count\": -1}", "line 2: group_count"),
             ("{\n\n\"groups\": 1}", "line 3: groups: unknown field"),
             ("{\"group_size\": 0}", "group_size is 0"),
+            (r#"{"min_shard_size": 0}"#, "min_shard_size is 0"),
+            (r#"{"min_shard_size": "5"}"#, "min_shard_size is \"5\""),
+            (r#"{"min_shard_size": 5, "extension": {"min_shard_size": 5}}"#, "also in extension"),
             ("{\n\"group_size\" 1}", "line 2"),
         ] {
             let message = format!("{:#}", parse_parameters(text).unwrap_err());
