@@ -10,6 +10,8 @@ A model testing the API stopped the archive behind nginx, which then answered 50
 
 My first configuration asked every node at once after a 503. The test with an unresponsive archive failed, because that upstream skips no node.
 
+**The internal sockets.** They were abstract at first, which needs no directory. When a reload cannot bind a port, HAProxy pauses the old worker's listeners and tries again. It cannot pause an abstract socket, so that worker stopped, and the API was down. The tests had replaced those sockets with files, and never reloaded. The configuration now has files too, which a new worker inherits from the master, and the test fails a reload. Loopback ports would have let any local user reach the internal frontends.
+
 **Tests.** `nginx_passes_history_requests_to_a_usable_archive` and its counterpart for HAProxy, and `node_refuses_a_proxy_the_receipts_that_it_may_lack`.
 
 **Cost.** A poll passes HAProxy twice, and one above 8 KiB goes to an archive. In a pause, nginx asks every node once more.

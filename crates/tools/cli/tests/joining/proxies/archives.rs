@@ -130,7 +130,7 @@ impl Deployment {
 async fn check_routing(kind: ProxyKind) {
     use Behavior::*;
     let mut network = TestNetwork::start(|_| {}).await;
-    let deployment = Deployment::start(kind, &mut network).await;
+    let mut deployment = Deployment::start(kind, &mut network).await;
     for (paths, expected_status) in [(&INDEX_PATHS[..], 501), (&OLD_PATHS, 410)] {
         for path in paths {
             let status = deployment.send_request(path).await.unwrap().status();
@@ -140,6 +140,12 @@ async fn check_routing(kind: ProxyKind) {
 
     deployment.set_archives(Archive, Archive);
     deployment.read_all_paths().await.unwrap();
+    if matches!(kind, ProxyKind::Haproxy) {
+        deployment.proxy.reload_with_used_port().await;
+        // A worker that stops still serves its open connections.
+        deployment.client = deployment.proxy.create_client(2);
+        wait_for_value(async || deployment.read_all_paths().await, |()| true).await;
+    }
     // No client can make the proxy skip the archives.
     for path in ["accounts/0/history?disconnect", "status?disconnect"].repeat(16) {
         let result = deployment.send_request(path).await;

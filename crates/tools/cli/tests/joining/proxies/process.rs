@@ -3,10 +3,12 @@
 use std::fs::{self, File};
 use std::net::IpAddr;
 
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use rcgen::generate_simple_self_signed;
 use reqwest::{Certificate, Client};
 use tempfile::TempDir;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::{Child, Command};
 
 use crate::support::{TestNetwork, wait_for_value};
@@ -31,7 +33,7 @@ pub struct Proxy {
     pub url: String,
     pub directory: TempDir,
     certificate: Certificate,
-    _process: Child,
+    process: Child,
 }
 
 impl Proxy {
@@ -71,12 +73,13 @@ impl Proxy {
             ProxyKind::Haproxy => {
                 let replacements = [
                     (":::443 v4v6", &*address),
-                    ("abns@", &*format!("unix@{path}/")),
+                    ("/run/haproxy", path),
                     ("user haproxy", ""),
                     ("group haproxy", ""),
                 ];
                 write_file("main", &adapt_file(HAPROXY_CONFIGURATION, &replacements));
-                ("haproxy", vec!["-db", "-f", "main"])
+                // Debian's service also runs a master. Its worker exits with it.
+                ("haproxy", vec!["-W", "-db", "-f", "main"])
             }
         };
         let mut command = Command::new(program);
@@ -86,11 +89,23 @@ impl Proxy {
         let proxy = Self {
             url: format!("https://{address}"),
             certificate: Certificate::from_der(identity.cert.der()).unwrap(),
-            _process: process.expect("cannot run the proxy; `./dev setup` installs it"),
+            process: process.expect("cannot run the proxy; `./dev setup` installs it"),
             directory,
         };
         wait_for_value(async || TcpStream::connect(&address).await, |_| true).await;
         proxy
+    }
+
+    /// Reloads HAProxy with a further listener whose port is in use, and waits until that has failed.
+    pub async fn reload_with_used_port(&self) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let path = self.directory.path().join("main");
+        let (text, address) = (fs::read_to_string(&path).unwrap(), listener.local_addr().unwrap());
+        fs::write(path, format!("{text}\nfrontend statistics\n    bind {address}\n")).unwrap();
+        let process_id = i32::try_from(self.process.id().unwrap()).unwrap();
+        kill(Pid::from_raw(process_id), Signal::SIGUSR2).unwrap();
+        let read_log = async || fs::read_to_string(self.directory.path().join("log"));
+        wait_for_value(read_log, |log| log.contains("Loading failure")).await;
     }
 
     /// Returns a client with the address 127.0.0.`host` that trusts only the proxy's certificate.
