@@ -17,6 +17,7 @@ import {
   confirmTransaction,
   createPlayer,
   executeForm,
+  getActivity,
   getAddress,
   getConfirmation,
 } from './support/player.js';
@@ -100,6 +101,12 @@ test.each([PHONE, DESKTOP])(
     await player.expectSection('Best offers', 'You receive 900 coins', 'a commission of 20%');
     await player.clickButton('Sell to the best offer');
     await expectText(getConfirmation(player), '900 coins, after a royalty of 100 coins');
+    await applyOperations(site.devnet, 1, [{ ...offer, price: 2000n }]);
+    await player.expectSection('Best offers', 'You receive 1,800 coins');
+    expect(await getConfirmation(player).count()).toBe(0);
+    await expectText(getActivity(player), /Not sent Sell item .* 900 coins/);
+    await player.clickButton('Sell to the best offer');
+    await expectText(getConfirmation(player), '1,800 coins, after a royalty of 200 coins');
     await player.checkPage('item-offers');
     await confirmTransaction(player, 'Sell item');
     await player.expectSection('Ownership', 'Owner account 1 ');
@@ -203,7 +210,12 @@ test(
       'Asset number 1': 1,
       'Weight 2': 3,
     });
-    await expectText(getConfirmation(studio), `Prizes ${formatGems('1.50')}`, '1 of 4 left');
+    await expectText(
+      getConfirmation(studio),
+      `Prizes ${formatGems('1.50')}`,
+      `Each play pays you ${formatGems('0.25')}`,
+      '1 of 4 left',
+    );
     await studio.checkPage('create-table');
     await confirmTransaction(studio, 'Create the prize table');
     await studio.page.waitForURL(/table\/\d/);
@@ -222,13 +234,15 @@ test(
     await studio.page.goto('/wallet');
     await studio.page.getByRole('link', { name: 'Crown' }).click();
     await studio.page.getByText('Asset, expiry and commission').click();
-    await executeForm(studio, 'List item', 'List for sale', {
+    await studio.submitForm('List for sale', {
       Price: '9.99',
       'Asset number': 1,
       'Duration in hours': 1,
       'Commission address': getAddress(site, 3),
       'Commission in percent': 2.5,
     });
+    await expectText(getConfirmation(studio), `A sale pays you ${formatGems('9.75')}`);
+    await confirmTransaction(studio, 'List item');
     await studio.page.reload();
     await studio.submitForm('Change the price', { Price: 20 });
     await expectText(
@@ -297,7 +311,9 @@ test('a player grants a key a budget, sees its use, and revokes it', async () =>
   await player.page.getByText('Further budgets').click();
   for (const [values, message] of [
     [{ 'Public key': wallet.publicKey }, 'allows nothing without a counterparty'],
-    [{ 'Counterparty addresses': getAddress(site, 2) }, '“Mint” needs a budget'],
+    [{ 'Counterparty addresses': getAddress(site, 2) }, '“Sell” needs a budget of items'],
+    [{ 'Items to give up': 2, 'Coins, with fees': '' }, '“Transfer” needs a budget of coins'],
+    [{ 'Coins, with fees': 1000 }, '“Mint” needs a budget'],
     [{ 'Asset number': 1 }, 'An asset number needs'],
   ] as const) {
     await player.submitForm('Create the grant', values);
@@ -310,9 +326,10 @@ test('a player grants a key a budget, sees its use, and revokes it', async () =>
   });
   await expectText(
     getConfirmation(player),
-    'anybody can buy them',
+    'It can list 2 items',
     'outlives the grant',
-    'mint for any account',
+    'cancel all of your listings',
+    'mint its budgets for any account',
   );
   await confirmTransaction(player, 'Let the key');
   const signer = wallet.createScopedSigner(player.account, 0);

@@ -1,3 +1,4 @@
+import { type Budget, PERMISSIONS } from '@dervanta/sdk';
 import { describe, expect, test } from 'vitest';
 
 import { explainDelay, explainStall } from '../src/chain/health.js';
@@ -10,6 +11,7 @@ import {
   formatShare,
   formatTimestamp,
 } from '../src/text/format.js';
+import { listDeficiencies, listGrantWarnings } from '../src/text/grants.js';
 import { parseInteger, parseSearchQuery, parseShare } from '../src/text/parse.js';
 import { sanitizeMessage, sanitizeName } from '../src/text/sanitize.js';
 
@@ -52,6 +54,31 @@ describe('parseSearchQuery', () => {
     'constructor 1',
   ])('rejects %j', (text) => {
     expect(parseSearchQuery(text)).toBeUndefined();
+  });
+});
+
+describe('the text of a grant', () => {
+  const coins: Budget = { kind: { type: 'spending', asset: 0 }, amount: 9n };
+  const createItemBudget = (amount: bigint): Budget => ({ kind: { type: 'items' }, amount });
+  const describeSeller = (...budgets: Budget[]) =>
+    listGrantWarnings({ permissions: ['sell'], counterparties: [2], budgets }).join(' ');
+
+  test.each(PERMISSIONS)('names the missing budget of %s', (permission) => {
+    expect(
+      listDeficiencies({ permissions: [permission], counterparties: [2], budgets: [] }),
+    ).toEqual([expect.stringContaining('needs a budget')]);
+  });
+
+  test('promises no listing once the budget of items is spent', () => {
+    expect(describeSeller(coins, createItemBudget(1n))).toMatch(/can list 1 item .* can cancel/);
+    expect(describeSeller(coins, createItemBudget(0n))).toMatch(
+      /^It can cancel .* needs a budget of items to give up\.$/,
+    );
+  });
+
+  test('says that a key without coins needs a sponsor', () => {
+    expect(describeSeller(createItemBudget(1n))).toContain('only if a sponsor pays');
+    expect(describeSeller(coins, createItemBudget(1n))).not.toContain('sponsor');
   });
 });
 

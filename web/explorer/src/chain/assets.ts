@@ -20,23 +20,24 @@ export function setAssetClient(client: Client): void {
 /** Returns `undefined` until `asset` is read. A component that calls this then renders again. */
 export function findAsset(asset: number): AssetIdentity | undefined {
   if (assetClient && !identityByAsset.has(asset)) {
-    const identity = signal<AssetIdentity | undefined>(undefined);
-    identityByAsset.set(asset, identity);
+    identityByAsset.set(asset, signal(undefined));
     const loadIdentity = () =>
-      void getAsset(asset).then(
-        (value) => (identity.value = value),
-        (error: unknown) => {
-          // An absent asset is read again only if a later render needs it.
-          const isAbsent = classifyFailure(error) === 'absent';
-          setTimeout(isAbsent ? () => identityByAsset.delete(asset) : loadIdentity, RETRY_DELAY_MS);
-        },
-      );
+      void getAsset(asset).catch((error: unknown) => {
+        // An absent asset is read again only if a later render needs it.
+        const isAbsent = classifyFailure(error) === 'absent';
+        setTimeout(isAbsent ? () => identityByAsset.delete(asset) : loadIdentity, RETRY_DELAY_MS);
+      });
     loadIdentity();
   }
   return identityByAsset.get(asset)?.value;
 }
 
+/** Returns `asset`, and stores it for {@link findAsset}. */
 export async function getAsset(asset: number): Promise<AssetIdentity> {
   if (!assetClient) throw new Error('the explorer is not connected');
-  return identityByAsset.get(asset)?.peek() ?? (await assetClient.getAsset(asset)).value;
+  const value = identityByAsset.get(asset)?.peek() ?? (await assetClient.getAsset(asset)).value;
+  const identity = identityByAsset.get(asset);
+  if (identity) identity.value = value;
+  else identityByAsset.set(asset, signal(value));
+  return value;
 }

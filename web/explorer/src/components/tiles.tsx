@@ -8,11 +8,11 @@ import {
   type WithId,
 } from '@dervanta/sdk';
 
-import { useExpiryStatus } from '../chain/use-expiry.js';
 import { formatCoins, formatCount, formatIdentifier, formatNumber } from '../text/format.js';
 import { formatAmount } from '../text/market.js';
 import { summarizePrizes } from '../text/prizes.js';
 import { Emblem } from './emblem.js';
+import { UntilExpiry } from './expiry.js';
 import { CollectionBadge, ItemIdentity } from './item.js';
 import { Badge, type Tone } from './status.js';
 import { Name, RelativeTime } from './values.js';
@@ -30,14 +30,11 @@ export function DrawStatusBadge({ status }: { status: DrawStatus }) {
 }
 
 function ListingPrice({ asset, price, expiryTimeMs }: Listing) {
-  const status = useExpiryStatus(expiryTimeMs);
-  if (status !== 'unexpired')
-    return (
-      <span class="muted small">
-        The listing {status === 'expired' ? 'has expired' : 'is suspended'}
-      </span>
-    );
-  return <strong class="price">{formatAmount(asset, price)}</strong>;
+  return (
+    <UntilExpiry noun="listing" expiryTimeMs={expiryTimeMs}>
+      <strong class="price">{formatAmount(asset, price)}</strong>
+    </UntilExpiry>
+  );
 }
 
 export function renderItemTile(item: WithId<Item>) {

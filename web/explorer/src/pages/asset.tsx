@@ -220,7 +220,7 @@ export function CreateAssetPage() {
       createSteps: () => [
         { signer, operation: { type: 'create_asset', name, decimals, supplyCap } },
       ],
-      details: (
+      renderDetails: () => (
         <p class="small">
           It has {formatCount(decimals, 'decimal')}, and{' '}
           {supplyCap

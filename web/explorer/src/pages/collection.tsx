@@ -190,7 +190,7 @@ export function CreateCollectionPage() {
     };
     return {
       createSteps: () => [{ signer, operation }],
-      details: (
+      renderDetails: () => (
         <p class="small">
           Its supply is at most {formatNumber(operation.supplyCap)}, and its royalty is{' '}
           {formatShare(operation.royaltyPpm)}.

@@ -85,7 +85,7 @@ export function CreateDrawPage() {
           },
         },
       ],
-      details: <DrawDetails {...draw} minuteCount={minuteCount} />,
+      renderDetails: () => <DrawDetails {...draw} minuteCount={minuteCount} />,
       onApplied: openRecord,
     };
   }

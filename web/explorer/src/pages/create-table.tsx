@@ -43,7 +43,7 @@ export function CreateTablePage() {
     checkOutcomes(terms);
     return {
       createSteps: () => [{ signer, operation: { type: 'create_table', ...terms } }],
-      details: (
+      renderDetails: () => (
         <>
           <p class="small">Each play pays you {formatAmount(asset, terms.price)}.</p>
           <TableOdds

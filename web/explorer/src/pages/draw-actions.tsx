@@ -138,7 +138,7 @@ function PurchaseForm({ index, draw }: { index: number; draw: Draw }) {
         },
       ],
       options: isProposal ? { sponsor, cosigners, validForMs: PROPOSAL_VALIDITY_MS } : {},
-      details: <LatestOdds draw={latestDraw} ticketCount={ticketCount} />,
+      renderDetails: () => <LatestOdds draw={latestDraw} ticketCount={ticketCount} />,
     };
   }
 

@@ -2,12 +2,14 @@ import {
   type Budget,
   type BudgetKind,
   COIN,
+  type Grant,
   type GrantTerms,
   isWeakKey,
-  type Permission,
   PERMISSIONS,
+  type WithId,
 } from '@dervanta/sdk';
 
+import { UntilExpiry } from '../components/expiry.js';
 import { Checkbox, Disclosure, Field } from '../components/form.js';
 import { hasValue, readAddresses, readCount, readText } from '../components/form-values.js';
 import { Page, Section } from '../components/layout.js';
@@ -17,6 +19,7 @@ import { Notice } from '../components/status.js';
 import { HexValue } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatIdentifier, formatNumber } from '../text/format.js';
+import { listDeficiencies, listGrantWarnings } from '../text/grants.js';
 import { describeGrant } from '../text/market.js';
 import { parseHash } from '../text/parse.js';
 import {
@@ -27,12 +30,6 @@ import {
   type TransactionRequest,
 } from '../wallet/action-form.js';
 
-/** What a key with each permission can do, whoever its counterparties are. */
-const WARNING_BY_PERMISSION: Partial<Record<Permission, string>> = {
-  sell: 'It can list your items at any price, and anybody can buy them. Such a listing outlives the grant.',
-  buy: 'It can buy a counterparty’s items from any seller, at any price.',
-  mint: 'It can mint for any account.',
-};
 const REVOCATION_DETAILS = (
   <p class="small">
     A listing that a key has made stays until you cancel it, and anybody can buy the item. Check the
@@ -63,59 +60,47 @@ function GrantList({ account }: { account: number }) {
       <PagedView
         listKey={String(account)}
         openList={(options) => client.unverified.listGrants(account, options)}
-        renderEntry={({ id, terms }) => (
-          <li key={id}>
-            <div class="stack narrow">
-              <HexValue hex={terms.publicKey} label="scoped key" />
-              <p class="small">{describeGrant(terms)}</p>
-              <PermissionWarnings {...terms} />
-              <ActionForm
-                submitLabel={`Revoke grant ${formatNumber(id)}`}
-                isPrimary={false}
-                details={terms.permissions.includes('sell') && REVOCATION_DETAILS}
-                createOperation={() => ({ type: 'revoke_grant', grant: id })}
-              />
-            </div>
-          </li>
-        )}
+        renderEntry={(grant) => <GrantRow key={grant.id} {...grant} />}
         layout="entries"
-        emptyText="The account has no grant. Any listing that a key has made stays until you cancel it."
+        emptyText="The account has no grant that applies now. Any listing that a key has made stays until you cancel it."
       />
       <ActionForm
         submitLabel="Revoke all grants"
         isPrimary={false}
-        details={REVOCATION_DETAILS}
+        renderDetails={() => REVOCATION_DETAILS}
         createOperation={() => ({ type: 'revoke_all_grants' })}
       >
-        <p class="muted small">This also ends any grant that is pending, or that the list omits.</p>
+        <p class="muted small">
+          This also ends any grant that is pending, or that the list omits, such as a suspended one.
+        </p>
       </ActionForm>
     </Section>
   );
 }
 
-function PermissionWarnings({ permissions }: GrantTerms) {
-  const warnings = permissions.flatMap((permission) => WARNING_BY_PERMISSION[permission] ?? []);
-  return warnings.length > 0 ? <p class="small">{warnings.join(' ')}</p> : null;
+function GrantRow({ id, terms }: WithId<Grant>) {
+  return (
+    <li>
+      <div class="stack narrow">
+        <HexValue hex={terms.publicKey} label="scoped key" />
+        <p class="small">{describeGrant(terms)}</p>
+        <UntilExpiry noun="grant" expiryTimeMs={terms.expiryTimeMs}>
+          <PermissionWarnings {...terms} />
+        </UntilExpiry>
+        <ActionForm
+          submitLabel={`Revoke grant ${formatNumber(id)}`}
+          isPrimary={false}
+          renderDetails={() => terms.permissions.includes('sell') && REVOCATION_DETAILS}
+          createOperation={() => ({ type: 'revoke_grant', grant: id })}
+        />
+      </div>
+    </li>
+  );
 }
 
-/** Fails if one of the permissions would allow nothing. */
-function checkUsability({ permissions, counterparties, budgets }: GrantTerms): void {
-  const kinds = budgets.filter(({ amount }) => amount > 0n).map(({ kind }) => kind);
-  const hasBudget = (...types: BudgetKind['type'][]) =>
-    kinds.some(({ type }) => types.includes(type));
-  const canBurnUnits = kinds.some((kind) => kind.type === 'spending' && kind.asset !== COIN);
-  for (const permission of permissions) {
-    const name = `“${formatIdentifier(permission)}”`;
-    if (permission === 'mint') {
-      if (!hasBudget('minting', 'editions'))
-        throw new Error(`${name} needs a budget of units or items to mint.`);
-    } else if (permission !== 'burn' || !canBurnUnits) {
-      if (counterparties.length === 0)
-        throw new Error(`${name} allows nothing without a counterparty address.`);
-      if ((permission === 'transfer_item' || permission === 'burn') && !hasBudget('items'))
-        throw new Error(`${name} needs a budget of items to give up.`);
-    }
-  }
+function PermissionWarnings(terms: GrantTerms) {
+  const warnings = listGrantWarnings(terms);
+  return warnings.length > 0 ? <p class="small">{warnings.join(' ')}</p> : null;
 }
 
 function GrantForm() {
@@ -133,11 +118,12 @@ function GrantForm() {
       budgets: await readBudgets(values),
       expiryTimeMs: await readExpiry(values, client),
     };
-    checkUsability(terms);
+    const [deficiency] = listDeficiencies(terms);
+    if (deficiency !== undefined) throw new Error(deficiency);
     const { version } = (await client.getGrantStatus(signer)).value;
     return {
       createSteps: () => [{ signer, operation: { type: 'create_grant', ...terms, version } }],
-      details: (
+      renderDetails: () => (
         <Notice tone="warning" title="Whoever has this key can take all of these budgets">
           <HexValue hex={publicKey} label="scoped key" />
           <PermissionWarnings {...terms} />
@@ -166,7 +152,11 @@ function GrantForm() {
           <Field label={DURATION_LABEL} defaultValue="24" isNumeric />
         </div>
         <Disclosure title="Further budgets">
-          <Field label="Items to give up" isNumeric />
+          <Field
+            label="Items to give up"
+            hint="Each listing, sale, transfer or burn of an item takes one."
+            isNumeric
+          />
           <div class="field-row">
             <Field label="Asset number" isNumeric />
             <Field label="Units to spend" />

@@ -11,6 +11,7 @@ import { useState } from 'preact/hooks';
 
 import { useExpiryStatus } from '../chain/use-expiry.js';
 import { useQuery } from '../chain/use-query.js';
+import { describeExpiry } from '../components/expiry.js';
 import { Disclosure, Field } from '../components/form.js';
 import { hasValue, readAddress } from '../components/form-values.js';
 import { CollectionBadge, ItemEmblem, ItemName, useCollectionTerms } from '../components/item.js';
@@ -52,13 +53,6 @@ import {
 import { listReachableListings } from '../wallet/versions.js';
 import { BestOffers } from './offer.js';
 
-const UNLISTED_TEXT_BY_STATUS = {
-  unexpired: 'Not for sale',
-  suspended:
-    'Not for sale: the listing is past its expiry, but applies again if the chain’s time proves wrong',
-  expired: 'Not for sale: the listing has expired',
-};
-
 export function ItemPage({ index }: { index: number }) {
   const { client, player } = useExplorer();
   const query = useQuery((signal) => client.getItem(index, { signal }), [index], 'live');
@@ -97,7 +91,9 @@ export function ItemPage({ index }: { index: number }) {
                       <OwnerLink owner={item.owner} />
                     </Fact>
                     <Fact label="Price">
-                      {listing ? describeListing(listing) : UNLISTED_TEXT_BY_STATUS[expiryStatus]}
+                      {listing ? describeListing(listing) : 'Not for sale'}
+                      {expiryStatus !== 'unexpired' &&
+                        `, since the ${describeExpiry('listing', expiryStatus)}`}
                     </Fact>
                     <Fact label="Minted by">
                       <IndexLink kind="address" index={item.issuer} />
@@ -288,7 +284,7 @@ function OwnerActions({
         : 0;
     return {
       createSteps: () => [{ signer, operation: { type: 'list_item', item, ...fields } }],
-      details: (
+      renderDetails: () => (
         <p class="small">
           A sale pays you {describeProceeds(asset, dividePrice(terms, royaltyPpm))}.
         </p>
@@ -300,6 +296,7 @@ function OwnerActions({
       <Section title="Sell" action={<a href="/swap">Swap instead</a>}>
         <RequestForm
           submitLabel={isListed ? 'Change the price' : 'List for sale'}
+          termsKey={JSON.stringify([listing?.asset ?? COIN, keptExpiryMs, listing?.commission])}
           createRequest={createListing}
         >
           <Field
@@ -346,11 +343,11 @@ function OwnerActions({
           submitLabel="Burn the item"
           isPrimary={false}
           confirmLabel="Destroy it"
-          details={
+          renderDetails={() => (
             <Notice tone="warning" title="This destroys the item">
               <p>Nobody can restore it, and you receive nothing for it.</p>
             </Notice>
-          }
+          )}
           createOperation={() => ({ type: 'burn_item', item })}
         />
       </Section>

@@ -142,7 +142,7 @@ function KeyChange({ player }: { player: Player }) {
         { signer, operation: { type: 'change_key', publicKey: wallet.publicKey } },
       ],
       options: { cosigners: [wallet] },
-      details: (
+      renderDetails: () => (
         <Notice tone="warning" title="Your exported wallet files stop working">
           <p>
             So does any passkey. Only this browser has the new key, so export the wallet again
@@ -181,7 +181,7 @@ function RecoveryKey({ player, account }: AccountProps) {
     return {
       createSteps: () => [{ signer, operation: { type: 'set_recovery_key', recoveryKey } }],
       options: { cosigners: currentKey ? [await readWallet(values, 'Current recovery file')] : [] },
-      details: (
+      renderDetails: () => (
         <Notice tone="warning" title="This file can take over your account">
           <p>You also need it to name another recovery key. Keep it off this device.</p>
         </Notice>
@@ -256,7 +256,7 @@ function AccountRecovery({ player }: { player: Player }) {
         { signer: wallet.publicKey, operation: { type: 'set_recovery_key', recoveryKey } },
       ],
       options: { cosigners: [recoveryWallet, wallet] },
-      details: (
+      renderDetails: () => (
         <Notice tone="warning" title="The replacement file becomes your recovery file">
           <p>Keep both files until the recovery is final, and keep them off this device.</p>
         </Notice>

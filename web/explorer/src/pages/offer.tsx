@@ -1,9 +1,12 @@
 import { type Acceptance, COIN, type Offer, type OfferTarget, type WithId } from '@dervanta/sdk';
+import { useEffect } from 'preact/hooks';
 import { useLocation } from 'preact-iso/router';
 
 import { classifyFailure } from '../chain/failure.js';
+import { useExpiryStatus } from '../chain/use-expiry.js';
 import { useQuery } from '../chain/use-query.js';
 import { AssetSelect, OtherAssets } from '../components/asset-choice.js';
+import { describeExpiry, UntilExpiry } from '../components/expiry.js';
 import { Disclosure, Field, Form } from '../components/form.js';
 import { MAX_U32, readCount } from '../components/form-values.js';
 import { VerifiedItem } from '../components/item.js';
@@ -19,6 +22,7 @@ import {
 } from '../components/market-fields.js';
 import { PagedView } from '../components/paged-view.js';
 import { QueryView } from '../components/query-view.js';
+import { Notice } from '../components/status.js';
 import { IndexLink, StateHeightFact } from '../components/values.js';
 import { useExplorer } from '../context.js';
 import { formatCount, formatNumber } from '../text/format.js';
@@ -35,12 +39,18 @@ import {
 
 const BEST_OFFER_COUNT = 5;
 
-export function renderOfferRow({ id, bidder, terms, remainingQuantity }: WithId<Offer>) {
+export function renderOfferRow(offer: WithId<Offer>) {
+  return <OfferRow key={offer.id} {...offer} />;
+}
+
+function OfferRow({ id, bidder, terms, remainingQuantity }: WithId<Offer>) {
   const { target } = terms;
   return (
-    <li key={id}>
+    <li>
       <div>
-        <p>{describeListing(terms)}</p>
+        <UntilExpiry noun="offer" expiryTimeMs={terms.expiryTimeMs}>
+          <p>{describeListing(terms)}</p>
+        </UntilExpiry>
         <p class="muted small">
           <IndexLink kind="offer" index={id} /> by <IndexLink kind="address" index={bidder} /> for{' '}
           {target.type === 'collection' && `${formatCount(remainingQuantity, 'item')} of `}
@@ -108,22 +118,30 @@ export function BestOffers({
 function requestSale(sale: Acceptance, signer: number): TransactionRequest {
   return {
     createSteps: () => [{ signer, operation: sale.operation }],
-    details: <p class="small">The sale pays you {describeProceeds(sale.operation.asset, sale)}.</p>,
+    renderDetails: () => (
+      <p class="small">The sale pays you {describeProceeds(sale.operation.asset, sale)}.</p>
+    ),
   };
 }
 
 function BestOfferForm({ item, asset }: { item: number; asset: number }) {
-  const { client } = useExplorer();
+  const { client, monitor } = useExplorer();
   const query = useQuery(
     (signal) => client.findBestOffer(item, asset, { signal }),
     [item, asset],
     'live',
   );
-  const sale = query.status === 'ready' && query.value;
-  if (!sale) return null;
+  const sale = query.status === 'ready' ? query.value : undefined;
+  const isOpen = useExpiryStatus(sale?.offer.terms.expiryTimeMs) === 'unexpired';
+  // A suspension changes no record, so the query would not find the next offer by itself.
+  useEffect(() => {
+    if (!isOpen) query.retryQuery();
+  }, [monitor.height.value]);
+  if (!sale || !isOpen) return null;
   return (
     <RequestForm
       submitLabel="Sell to the best offer"
+      termsKey={`${sale.operation.offer}/${sale.proceeds}`}
       createRequest={(_, signer) => requestSale(sale, signer)}
     >
       <p>
@@ -177,24 +195,34 @@ function OfferActions({
   offer: Offer;
 }) {
   const { client, player } = useExplorer();
+  const status = useExpiryStatus(terms.expiryTimeMs);
   async function createRequest(values: FormData, signer: number) {
     const item = readCount(values, 'Item number', 0, Number.MAX_SAFE_INTEGER);
     const sale = await client.findAcceptance(item, index);
     if (!sale) throw new Error(`The offer has ended, or does not buy item ${formatNumber(item)}.`);
     return requestSale(sale, signer);
   }
-  return bidder === player?.account.value ? (
+  const expiryNotice = status !== 'unexpired' && (
+    <Notice tone="neutral" title="Nobody can accept the offer">
+      <p>The {describeExpiry('offer', status)}.</p>
+    </Notice>
+  );
+  const isOwn = bidder === player?.account.value;
+  if (expiryNotice && !isOwn) return expiryNotice;
+  return isOwn ? (
     <Section title="Your offer">
+      {expiryNotice}
       <ActionForm
         submitLabel="Cancel the offer"
+        termsKey={String(remainingQuantity)}
         isPrimary={false}
-        details={
+        renderDetails={() => (
           <p class="small">
             The offer returns {formatAmount(terms.asset, terms.price * BigInt(remainingQuantity))}{' '}
             to you
             {remainingQuantity > 1 && ', less the price of any item that it buys first'}.
           </p>
-        }
+        )}
         createOperation={() => ({ type: 'cancel_offer', offer: index })}
       />
     </Section>
@@ -225,7 +253,7 @@ export function CreateOfferPage({ target }: { target: OfferTarget }) {
     };
     return {
       createSteps: () => [{ signer, operation: { type: 'create_offer', ...terms } }],
-      details:
+      renderDetails: () =>
         target.type === 'item' ? (
           <VerifiedItem id={target.id} />
         ) : (

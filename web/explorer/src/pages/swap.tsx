@@ -73,7 +73,7 @@ function readOffer(values: FormData, account: number, partner: number): Transact
   return {
     createSteps: () => steps,
     options: { validForMs: PROPOSAL_VALIDITY_MS },
-    details: (
+    renderDetails: () => (
       <p class="small">
         The other player can accept for about {formatDuration(PROPOSAL_VALIDITY_MS)}, unless you
         withdraw the offer, or one of its items is listed or moved. You pay the fee if they send it,

@@ -196,14 +196,14 @@ export function TablePage({ index }: { index: number }) {
                   <ActionForm
                     submitLabel="Close the table"
                     isPrimary={false}
-                    details={
+                    renderDetails={() => (
                       <p class="small">
                         {terms.kind === 'series'
                           ? 'The next block returns every remaining prize to you, and frees the new items that it has reserved.'
                           : 'The table holds no prizes, so nothing returns to you.'}{' '}
                         It cannot open again.
                       </p>
-                    }
+                    )}
                     createOperation={() => ({ type: 'close_table', table: index })}
                   />
                 )}
@@ -346,7 +346,7 @@ function PlayForm({ index, table: verifiedTable, suppliedCount }: PlayFormProps)
     const operation = buildPlay(index, table, signer, count);
     return {
       createSteps: () => [{ signer, operation }],
-      details: (
+      renderDetails: () => (
         <PlayDetails
           table={latestTable}
           minStock={operation.minStock}

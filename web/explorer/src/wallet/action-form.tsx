@@ -1,6 +1,6 @@
 import { type Created, type GroupStep, type Operation, type SignOptions } from '@dervanta/sdk';
 import type { ComponentChildren } from 'preact';
-import { useEffect, useRef, useState } from 'preact/hooks';
+import { useEffect, useLayoutEffect, useRef, useState } from 'preact/hooks';
 import { useLocation } from 'preact-iso/router';
 
 import { Form } from '../components/form.js';
@@ -22,8 +22,7 @@ export interface TransactionRequest {
   options?: SignOptions;
   /** The wallet that signs and pays, if that is not the active one. */
   wallet?: StoredWallet;
-  /** Shown in the confirmation. */
-  details?: ComponentChildren;
+  renderDetails?: ConfirmationProps['renderDetails'];
   /** Runs after the confirmation, before anything is sent. */
   onConfirmed?: () => Promise<void>;
   onApplied?: ((created: Created) => Promise<void> | void) | undefined;
@@ -34,7 +33,10 @@ interface CommonProps {
   confirmLabel?: string;
   isPrimary?: boolean;
   isDisabled?: boolean;
-  /** A change of it cancels an open confirmation, as an edit does. */
+  /**
+   * Identifies the terms that the form shows, if the chain can change them. A change cancels a
+   * confirmation that is open or in preparation, as an edit does.
+   */
   termsKey?: string;
   children?: ComponentChildren;
 }
@@ -83,13 +85,17 @@ export function WalletForm({
     },
     [],
   );
-  useEffect(() => openConfirmation.current?.resolveAnswer(false), [termsKey]);
+  // A layout effect runs before the browser paints the new terms beside the old confirmation.
+  useLayoutEffect(() => {
+    if (openConfirmation.current) interruptedDraft.value = openConfirmation.current.draft;
+    cancelConfirmation();
+  }, [termsKey]);
 
   async function submitRequest(values: FormData) {
     if (!player) return;
     const activeAccount = player.account.peek();
     const submittedEditCount = editCount.current;
-    const { createSteps, details, onConfirmed, onApplied, wallet, ...request } =
+    const { createSteps, renderDetails, onConfirmed, onApplied, wallet, ...request } =
       await createRequest(values);
     const account = wallet?.getAccount() ?? activeAccount;
     if (account === undefined) return;
@@ -119,7 +125,7 @@ export function WalletForm({
           records,
           account,
           quote,
-          details,
+          renderDetails,
           confirmLabel,
           isRepeat: repeatId !== undefined,
           resolveAnswer,
@@ -147,7 +153,7 @@ export function WalletForm({
 
   function cancelConfirmation() {
     editCount.current++;
-    confirmation?.resolveAnswer(false);
+    openConfirmation.current?.resolveAnswer(false);
   }
 
   return (
@@ -158,18 +164,18 @@ export function WalletForm({
   );
 }
 
-interface ActionFormProps extends CommonProps, Pick<TransactionRequest, 'details'> {
+interface ActionFormProps extends CommonProps, Pick<TransactionRequest, 'renderDetails'> {
   createOperation: (values: FormData) => Operation;
 }
 
 /** A {@link RequestForm} for one operation of the visitor. */
-export function ActionForm({ createOperation, details, ...formProps }: ActionFormProps) {
+export function ActionForm({ createOperation, renderDetails, ...formProps }: ActionFormProps) {
   return (
     <RequestForm
       {...formProps}
       createRequest={(values, signer) => ({
         createSteps: () => [{ signer, operation: createOperation(values) }],
-        details,
+        renderDetails,
       })}
     />
   );

@@ -21,8 +21,11 @@ export interface ConfirmationProps {
   quote: Quote;
   /** Whether an equal transaction has executed or still may. */
   isRepeat: boolean;
-  /** What else the visitor must know before confirming. */
-  details?: ComponentChildren;
+  /**
+   * Returns what else the visitor must know before confirming. Each render calls it, so that its text
+   * follows the signals that it reads, such as the decimals of an asset.
+   */
+  renderDetails?: (() => ComponentChildren) | undefined;
   confirmLabel?: string | undefined;
   resolveAnswer: (isConfirmed: boolean) => void;
 }
@@ -52,7 +55,7 @@ export function Confirmation({
   account,
   quote,
   isRepeat,
-  details,
+  renderDetails,
   confirmLabel = 'Confirm',
   resolveAnswer,
 }: ConfirmationProps) {
@@ -83,7 +86,7 @@ export function Confirmation({
           )
         );
       })}
-      {details}
+      {renderDetails?.()}
       <Cost description={description} account={account} quote={quote} />
       {failureMessage !== undefined && (
         <div role="alert">

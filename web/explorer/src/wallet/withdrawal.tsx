@@ -51,12 +51,12 @@ export function Withdrawal({
     <ActionForm
       submitLabel="Withdraw the offer"
       isPrimary={false}
-      details={
+      renderDetails={() => (
         <p class="small">
           Once this is final, no offer or listing that you have signed for the item can ever
           succeed.{feeWarning}
         </p>
-      }
+      )}
       createOperation={() => ({ type: 'cancel_listing', item })}
     />
   );
