@@ -354,6 +354,9 @@ test('a prize of 0 coins cannot be created here, and is not shown as a win', asy
   await player.expectSection('Odds', 'Chance to win 0%');
   await executeForm(player, 'Buy 1 ticket', 'Buy tickets');
   await player.expectSection('Your tickets', 'You did not win');
+  await player.expectSection('Winners', 'did not win');
+  await player.page.goto('/wallet?list=history');
+  await player.expectSection('Items and activity', 'Did not win: the prize was 0 coins');
   await player.page.goto('/wallet?list=tickets');
   await player.expectSection('Items and activity', 'Lost');
   await player.page.goto('/draws/new');

@@ -1,7 +1,7 @@
 /** Passkeys, assets, prize tables, offers and grants. */
 
 import { buildPlay, type TableOutcome, Wallet } from '@dervanta/sdk';
-import { expect, test } from 'vitest';
+import { assert, expect, test } from 'vitest';
 
 import {
   createDeadline,
@@ -83,7 +83,14 @@ test.each([PHONE, DESKTOP])(
     await player.expectSection('Odds', 'Verified', 'Relics', '1 in 4', '75%', /As of block \d/);
     await executeForm(player, 'Buy 1 play of table \\d+ for 50 coins', 'Play');
     await player.expectSection('Your last result', 'Verified', 'Won', 'Relics #0');
-    await player.clickButton('Dismiss');
+    const [resultBox, activityBox] = [
+      await player.getSection('Your last result').boundingBox(),
+      await getActivity(player).boundingBox(),
+    ];
+    assert(resultBox && activityBox);
+    expect(resultBox.y).toBeGreaterThan(-1);
+    expect(resultBox.y + resultBox.height).toBeLessThan(viewport.height);
+    if (viewport === PHONE) expect(activityBox.height).toBeLessThan(viewport.height / 6);
     await player.checkPage('table');
 
     const offer = {
@@ -99,6 +106,7 @@ test.each([PHONE, DESKTOP])(
     ]);
     await player.getSection('Your last result').getByRole('link', { name: /^item/ }).click();
     await player.expectSection('Best offers', 'You receive 900 coins', 'a commission of 20%');
+    await expectText(getActivity(player), /^$/);
     await player.clickButton('Sell to the best offer');
     await expectText(getConfirmation(player), '900 coins, after a royalty of 100 coins');
     await applyOperations(site.devnet, 1, [{ ...offer, price: 2000n }]);
@@ -173,10 +181,13 @@ test(
     player.allowsFailedRequests = true;
     await executeForm(studio, 'Mint', 'Mint', { 'Item name': 'Crown' });
     await studio.page.goto('/assets/new');
-    await executeForm(studio, 'Create the asset', 'Create the asset', {
+    await studio.submitForm('Create the asset', {
       'Asset name': 'Gems',
       Decimals: 2,
+      'Maximum supply': 0,
     });
+    await studio.expectContent('Maximum supply must be above 0');
+    await executeForm(studio, 'Create the asset', 'Create the asset', { 'Maximum supply': 2000 });
     await studio.page.waitForURL('/asset/1');
     const formatGems = (amount: string) =>
       `${amount} “\u2068Gems\u2069” (asset 1 by account ${studio.account})`;
@@ -189,6 +200,13 @@ test(
     await studio.submitForm('Mint', { 'Amount to mint': '1,200' });
     await studio.expectContent('is ambiguous');
     await executeForm(studio, 'Mint 1,200.50', 'Mint', { 'Amount to mint': '1,200.5' });
+    await studio.submitForm('Send', {
+      'Recipient address': getAddress(site, studio.account),
+      Amount: '.5',
+    });
+    await studio.expectSection('Send units', 'Recipient address is your own');
+    await studio.submitForm('Send', { Amount: '0.00' });
+    await studio.expectSection('Send units', 'Amount must be above 0');
     await executeForm(studio, 'Send 100.07', 'Send', {
       'Recipient address': getAddress(site, player.account),
       Amount: '100.07',
@@ -200,6 +218,23 @@ test(
       'Send units',
       'needs 1500.00 "Gems" (asset 1), and has 1100.43 left',
     );
+
+    await studio.submitForm('Burn', { 'Amount to burn': '.5' });
+    await confirmTransaction(studio, 'Burn 0.50', 'Destroy them');
+
+    await studio.page.goto('/tables/new');
+    await studio.page.getByLabel('Kind').selectOption('fixed_odds');
+    for (const [amount, message] of [
+      ['0', 'Amount 1 must be above 0'],
+      ['800.01', 'Prize 1 exceeds the supply that can still be minted'],
+    ] as const) {
+      await studio.submitForm('Create the table', {
+        'Table name': 'Box',
+        'Amount 1': amount,
+        'Asset number 1': 1,
+      });
+      await studio.expectContent(message);
+    }
 
     await studio.page.goto('/tables/new');
     await studio.submitForm('Create the table', {
@@ -273,7 +308,11 @@ test(
     await confirmTransaction(studio, 'Cancel offer');
     await studio.expectSection('Not open', 'Verified');
     await studio.page.goto('/wallet?list=statement&asset=1');
-    await studio.expectContent('Price held by an offer', 'Price returned by an offer');
+    await studio.expectContent(
+      'Price held by an offer',
+      'Price returned by an offer',
+      /Burn [^+]* -0\.50/,
+    );
     await studio.page.goto('/search?q=1');
     await studio.expectContent('Asset 1', 'Prize table 1');
     await studio.page.goto('/asset/0');
@@ -476,8 +515,15 @@ test('the supply that a series has reserved is shown, and offered to no mint or 
   const boxUrl = studio.page.url();
 
   await studio.page.goto('/tables/new');
+  for (const label of ['Prize 1', 'Prize 2'])
+    await studio.page.getByLabel(label).selectOption('item');
+  await studio.submitForm('Create the table', {
+    'Table name': 'Box',
+    'Item number 1': item,
+    'Item number 2': item,
+  });
+  await studio.expectContent('Item number 2 repeats the item of prize 1');
   await studio.page.getByLabel('Prize 1').selectOption('edition');
-  await studio.page.getByLabel('Prize 2').selectOption('item');
   await studio.submitForm('Create the table', { ...values, 'Item number 2': item, 'Weight 2': 2 });
   await studio.expectContent('Prize 2 is an item, which can be won only once');
   await studio.submitForm('Create the table', { 'Weight 2': 1 });
@@ -491,6 +537,11 @@ test('the supply that a series has reserved is shown, and offered to no mint or 
   await studio.page.goto(boxUrl);
   await studio.expectContent('The table cannot be played');
   expect(await studio.page.getByRole('main').innerText()).not.toContain('75%');
+  await studio.page.goto('/tables');
+  await expectText(
+    studio.page.locator(`a[href="${new URL(boxUrl).pathname}"].tile`),
+    'Not playable',
+  );
 });
 
 test('an expired listing offers no purchase and shows no price', async () => {
@@ -507,6 +558,21 @@ test('an expired listing offers no purchase and shows no price', async () => {
   await player.page.goto('/address/40');
   await player.expectContent('The listing has expired');
   expect(await player.page.getByRole('main').innerText()).not.toContain('777');
+});
+
+test('an item’s page fits the largest price, and offers no sale to its owner’s offer', async () => {
+  const player = await createPlayer(site, PHONE);
+  await applyOperations(site.devnet, 42, [{ type: 'list_item', item: 42, price: 2n ** 64n - 1n }]);
+  await player.page.goto('/item/42');
+  await player.expectContent('Buy for 18,446,744,073,709,551,615 coins');
+  await player.checkPage('item-largest-price');
+  await player.page.getByRole('link', { name: 'Make an offer' }).click();
+  await executeForm(player, 'Offer to buy item', 'Make the offer', { 'Price of each item': 7 });
+  await applyOperations(site.devnet, 42, [
+    { type: 'transfer_item', item: 42, recipient: player.account },
+  ]);
+  await player.page.goto('/item/42');
+  await player.expectSection('Best offers', 'The best offer is your own');
 });
 
 test('a play’s link of another chain shows no result', async () => {

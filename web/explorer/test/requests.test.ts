@@ -49,30 +49,33 @@ async function createParties(item: number) {
   return { player, other: deriveSigner(site.devnet, item) };
 }
 
-test('a sale shows what remains after the royalty', async () => {
+test('a sale shows what remains after the royalty and the commission', async () => {
   const { player, other } = await createParties(1);
   const { index: collection } = await createRecord(site.devnet, 1, {
     type: 'create_collection',
     name: 'Bait',
     supplyCap: 1,
     metadata: { uri: '', hash: '00'.repeat(32) },
-    royaltyPpm: 1_000_000,
+    royaltyPpm: 900_000,
   });
   const [mint] = await applyOperations(site.devnet, 1, [
     { type: 'mint_editions', collection, count: 1, recipient: player.account },
   ]);
   assert(mint?.created.type === 'items');
-  const sale = { item: mint.created.firstItem, price: 50_000n };
+  const sale = { item: mint.created.firstItem, asset: 0, price: 50_000n };
   await openRequest(
     player,
     await signRequest([
-      { signer: player.account, operation: { type: 'list_item', ...sale } },
+      {
+        signer: player.account,
+        operation: { type: 'list_item', ...sale, commission: { recipient: 3, sharePpm: 100_000 } },
+      },
       { signer: other, operation: { type: 'buy_item', ...sale } },
     ]),
   );
   await player.expectSection(
     'Your signature',
-    /You give Bait #0 .* You receive Nothing after a royalty of 50,000 coins/,
+    /You give Bait #0 .* You receive Nothing after a royalty of 45,000 coins and a commission of 5,000 coins/,
   );
   await player.checkPage('sign-sale');
 });

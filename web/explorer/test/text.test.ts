@@ -27,6 +27,11 @@ describe('parseSearchQuery', () => {
     ['Account:1200', 'address'],
     ['height1200', 'block'],
     ['item/1200', 'item'],
+    ['Prize table 1,200', 'table'],
+    ['Table 1,200 by account 3', 'table'],
+    ['Official collection 1200', 'collection'],
+    ['Asset number: 1200', 'asset'],
+    ['account 1,200 (you)', 'address'],
   ])('reads %j as an index', (text, kind) => {
     expect(parseSearchQuery(text)).toEqual({ index: 1200, kind });
   });
@@ -36,6 +41,10 @@ describe('parseSearchQuery', () => {
     `0X${HASH.toUpperCase()}\n`,
     `#${HASH}`,
     `tx 0x${HASH}`,
+    `Public key ${HASH}`,
+    `Transaction ID: ${HASH}`,
+    `Recovery key\n${HASH}`,
+    `Parent ID "${HASH}"`,
     HASH.replace(/.{8}/g, '$& '),
   ])('reads %j as a hash', (text) => {
     expect(parseSearchQuery(text)).toEqual({ hash: HASH });
@@ -52,6 +61,7 @@ describe('parseSearchQuery', () => {
     '9007199254740992',
     HASH.slice(1),
     'constructor 1',
+    'Dragons 7',
   ])('rejects %j', (text) => {
     expect(parseSearchQuery(text)).toBeUndefined();
   });
@@ -196,13 +206,18 @@ test('a pasted URL leads only to a path of the same origin', () => {
   expect(parseSearchQuery(`<${origin}//other.example/draw/1>`, origin)).toEqual({
     path: '/other.example/draw/1',
   });
+  expect(parseSearchQuery('Explorer.example/draw/1?account=2', origin)).toEqual({
+    path: '/draw/1?account=2',
+  });
+  expect(parseSearchQuery('explorer.example.org/draw/1', origin)).toBeUndefined();
   expect(parseSearchQuery('//other.example/draw/1', origin)).toBeUndefined();
 });
 
 test('a share keeps each millionth, and an ambiguous one is refused', () => {
   for (const sharePpm of [0, 1, 700, 25_000, 999_999, 1_000_000])
     expect(parseShare(formatShare(sharePpm))).toBe(sharePpm);
-  for (const text of ['', '2,5', '100.1', '0.00001', '-1'])
+  expect(parseShare('.5')).toBe(5000);
+  for (const text of ['', '.', '2,5', '100.1', '0.00001', '-1'])
     expect(parseShare(text)).toBeUndefined();
 });
 

@@ -33,6 +33,7 @@ test('the net effect includes royalties, and omits an item that the group takes 
     plays: [],
     commitments: [],
     royalty: 100n,
+    deductions: [{ asset: 0, royalty: 100n, commission: 0n }],
     givenItems: [2],
     receivedItems: [listedItem],
     publicSales: [],

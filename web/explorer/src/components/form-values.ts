@@ -72,6 +72,13 @@ export function readAddress(values: FormData, label: string, chainId: Hex): numb
   return parseFieldAddress(readText(values, label), label, chainId);
 }
 
+/** Returns the account of the field "Recipient address", which must differ from `sender`. */
+export function readRecipient(values: FormData, chainId: Hex, sender: number): number {
+  const recipient = readAddress(values, 'Recipient address', chainId);
+  if (recipient === sender) throw new Error('Recipient address is your own.');
+  return recipient;
+}
+
 /** Returns the accounts of addresses that commas or white space separate. */
 export function readAddresses(values: FormData, label: string, chainId: Hex): number[] {
   return readText(values, label)

@@ -13,7 +13,7 @@ import {
 import { getAsset } from '../chain/assets.js';
 import { useExplorer } from '../context.js';
 import { formatCount } from '../text/format.js';
-import { parseInteger } from '../text/parse.js';
+import { completeDecimal, parseInteger } from '../text/parse.js';
 import { Field } from './form.js';
 import {
   hasValue,
@@ -46,14 +46,33 @@ export function readAsset(values: FormData, label = ASSET_LABEL): number {
   return hasValue(values, label) ? readCount(values, label, 0, MAX_U32) : COIN;
 }
 
+/** Whether an amount may be 0. */
+type AmountRange = 'non_negative' | 'positive';
+
 /** Returns a decimal amount of `asset` in its smallest units. It fails instead of rounding. */
-export async function readUnits(values: FormData, label: string, asset: number): Promise<bigint> {
-  return readDecimal(values, label, asset === COIN ? 0 : (await getAsset(asset)).terms.decimals);
+export async function readUnits(
+  values: FormData,
+  label: string,
+  asset: number,
+  range?: AmountRange,
+): Promise<bigint> {
+  const decimals = asset === COIN ? 0 : (await getAsset(asset)).terms.decimals;
+  return readDecimal(values, label, decimals, range);
 }
 
-export function readDecimal(values: FormData, label: string, decimals: number): bigint {
-  if (decimals === 0) return readAmount(values, label);
-  const text = readText(values, label).normalize('NFKC');
+export function readDecimal(
+  values: FormData,
+  label: string,
+  decimals: number,
+  range: AmountRange = 'non_negative',
+): bigint {
+  const amount = decimals === 0 ? readAmount(values, label) : readFraction(values, label, decimals);
+  if (amount === 0n && range === 'positive') throw new Error(`${label} must be above 0.`);
+  return amount;
+}
+
+function readFraction(values: FormData, label: string, decimals: number): bigint {
+  const text = completeDecimal(readText(values, label));
   // Many keyboards offer a comma as the decimal separator.
   if (/^[^.,]*,[^.,]*$/.test(text))
     throw new Error(`${label} is ambiguous. Omit the comma, or use a decimal point.`);

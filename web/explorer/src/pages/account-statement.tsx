@@ -42,7 +42,7 @@ const LABEL_BY_CAUSE: Record<BalanceCause, string> = {
   play_purchase: 'Plays',
   play_prize: 'Prize of a play',
   table_escrow: 'Prizes held by a table',
-  issuance: 'Issuance',
+  issuance: 'Mint',
   other: 'Other',
 };
 
@@ -53,6 +53,18 @@ const REFUND_LABEL_BY_CAUSE: Partial<Record<BalanceCause, string>> = {
   offer_escrow: 'Price returned by an offer',
   table_escrow: 'Prizes returned by a table',
 };
+
+/** The labels of the same causes in a row that the account pays. */
+const DEBIT_LABEL_BY_CAUSE: Partial<Record<BalanceCause, string>> = {
+  item_sale: 'Item purchase',
+  issuance: 'Burn',
+};
+
+function getRowLabel({ cause, amount, fee }: StatementRow): string {
+  if (amount + fee === 0n) return LABEL_BY_CAUSE[cause];
+  const labelByCause = amount + fee > 0n ? REFUND_LABEL_BY_CAUSE : DEBIT_LABEL_BY_CAUSE;
+  return labelByCause[cause] ?? LABEL_BY_CAUSE[cause];
+}
 
 /**
  * Every change of the balance of `account` in `asset`, oldest first. Reconciling reads all pages, so it is on
@@ -141,13 +153,11 @@ function FeePurpose({ id }: { id: Hex }) {
 function RowContent({ row }: { row: StatementRow }) {
   const { amount, fee, counterparty, item, draw, transactionId, memo } = row;
   const decimals = row.asset === COIN ? 0 : (findAsset(row.asset)?.terms.decimals ?? 0);
-  const refundLabel = amount + fee > 0n ? REFUND_LABEL_BY_CAUSE[row.cause] : undefined;
-  const isPurchase = row.cause === 'item_sale' && amount + fee < 0n;
   return (
     <>
       <div>
         <p>
-          {isPurchase ? 'Item purchase' : (refundLabel ?? LABEL_BY_CAUSE[row.cause])}
+          {getRowLabel(row)}
           {item !== null && (
             <>
               , <IndexLink kind="item" index={item} />

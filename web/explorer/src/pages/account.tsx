@@ -3,6 +3,7 @@ import {
   type Hex,
   type HistoryEntry,
   type Holding,
+  isValuablePrize,
   type Prize,
   type TicketEntry,
 } from '@dervanta/sdk';
@@ -220,7 +221,8 @@ function renderHoldingRow({ key: { account, asset }, balance }: Holding) {
 }
 
 function renderTicketRow(account: number, entry: TicketEntry) {
-  const { draw, firstTicket, ticketCount, transactionId, wonCoins, wonItems, wonAssets } = entry;
+  const { draw, firstTicket, ticketCount, transactionId, wonCoins, wonItems } = entry;
+  const wonAssets = entry.wonAssets.filter(({ amount }) => amount > 0n);
   const hasCoinsOrItems = wonCoins > 0n || wonItems.length > 0;
   const isEmptyWin = entry.result === 'won' && !hasCoinsOrItems && wonAssets.length === 0;
   const result = isEmptyWin ? 'lost' : entry.result;
@@ -272,11 +274,12 @@ function renderHistoryRow(entry: HistoryEntry) {
   if (entry.kind === 'return') return <ReturnRow {...entry} />;
   if (entry.kind !== 'prize') return <TransactionRow key={entry.id} entry={entry} />;
   const { play } = entry;
+  const isWin = isValuablePrize(entry.prize);
   return (
     <li key={`${entry.height}/${play?.playIndex}/${entry.draw}/${entry.ticket}`}>
       <div>
         <p>
-          Won <PrizeLabel prize={entry.prize} /> in{' '}
+          {isWin ? 'Won' : 'Did not win: the prize was'} <PrizeLabel prize={entry.prize} /> in{' '}
           <IndexLink kind={play ? 'table' : 'draw'} index={play?.table ?? entry.draw} />
         </p>
         <p class="muted small">
@@ -284,7 +287,7 @@ function renderHistoryRow(entry: HistoryEntry) {
           <IndexLink kind="block" index={entry.height} />
         </p>
       </div>
-      <Badge tone="warning">Prize</Badge>
+      {isWin ? <Badge tone="warning">Prize</Badge> : <Badge tone="neutral">Lost</Badge>}
     </li>
   );
 }

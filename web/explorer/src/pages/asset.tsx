@@ -2,7 +2,7 @@ import { COIN, MAX_DECIMALS } from '@dervanta/sdk';
 
 import { useQuery } from '../chain/use-query.js';
 import { Field } from '../components/form.js';
-import { hasValue, readAddress, readCount, readName } from '../components/form-values.js';
+import { hasValue, readCount, readName, readRecipient } from '../components/form-values.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import { readDecimal } from '../components/market-fields.js';
 import { PagedView } from '../components/paged-view.js';
@@ -165,7 +165,7 @@ function HolderActions({ asset, account, decimals, isIssuer }: HolderProps) {
             createOperation={(values) => ({
               type: 'mint_asset',
               asset,
-              amount: readDecimal(values, 'Amount to mint', decimals),
+              amount: readDecimal(values, 'Amount to mint', decimals, 'positive'),
               recipient: account,
             })}
           >
@@ -180,8 +180,8 @@ function HolderActions({ asset, account, decimals, isIssuer }: HolderProps) {
           createOperation={(values) => ({
             type: 'transfer_asset',
             asset,
-            amount: readDecimal(values, 'Amount', decimals),
-            recipient: readAddress(values, 'Recipient address', client.chainId),
+            amount: readDecimal(values, 'Amount', decimals, 'positive'),
+            recipient: readRecipient(values, client.chainId, account),
           })}
         >
           <Field label="Recipient address" />
@@ -196,7 +196,7 @@ function HolderActions({ asset, account, decimals, isIssuer }: HolderProps) {
           createOperation={(values) => ({
             type: 'burn_asset',
             asset,
-            amount: readDecimal(values, 'Amount to burn', decimals),
+            amount: readDecimal(values, 'Amount to burn', decimals, 'positive'),
           })}
         >
           <Field label="Amount to burn" hint="You receive nothing for them." />
@@ -214,7 +214,7 @@ export function CreateAssetPage() {
       readCount(values, 'Decimals', 0, MAX_DECIMALS),
     ];
     const supplyCap = hasValue(values, 'Maximum supply')
-      ? readDecimal(values, 'Maximum supply', decimals)
+      ? readDecimal(values, 'Maximum supply', decimals, 'positive')
       : null;
     return {
       createSteps: () => [

@@ -1,10 +1,12 @@
 import { COIN, MAX_OUTCOME_COUNT, type TableOutcome, type TableTerms } from '@dervanta/sdk';
 import { useState } from 'preact/hooks';
 
+import { listSuppliedCounts } from '../chain/table-supply.js';
 import { Field, SelectField } from '../components/form.js';
 import { MAX_U32, readCount, readName, readText } from '../components/form-values.js';
 import { Page } from '../components/layout.js';
 import { AssetField, readAsset, readUnits } from '../components/market-fields.js';
+import { useExplorer } from '../context.js';
 import { formatAmount } from '../text/market.js';
 import {
   ActionSection,
@@ -27,6 +29,7 @@ const PRIZE_OPTIONS = new Map([
 ]);
 
 export function CreateTablePage() {
+  const { client } = useExplorer();
   const openRecord = useRecordRedirect();
   const [outcomeCount, setOutcomeCount] = useState(2);
   const numbers = Array.from({ length: outcomeCount }, (_, index) => index + 1);
@@ -41,6 +44,12 @@ export function CreateTablePage() {
       outcomes: await Promise.all(numbers.map((number) => readOutcome(values, number))),
     };
     checkOutcomes(terms);
+    // The ledger would create the table, and then refuse each play.
+    const unsuppliedIndex = (await listSuppliedCounts(client, terms)).indexOf(0);
+    if (unsuppliedIndex >= 0)
+      throw new Error(
+        `Prize ${unsuppliedIndex + 1} exceeds the supply that can still be minted, so nobody could play the table.`,
+      );
     return {
       createSteps: () => [{ signer, operation: { type: 'create_table', ...terms } }],
       renderDetails: () => (
@@ -98,6 +107,14 @@ function checkOutcomes({ kind, outcomes }: TableTerms): void {
       throw new Error(
         `Prize ${number} is an item, which can be won only once. It needs a series, and a weight of 1.`,
       );
+    const firstIndex = outcomes.findIndex(
+      (other) =>
+        prize.type === 'item' && other.prize.type === 'item' && other.prize.id === prize.id,
+    );
+    if (firstIndex >= 0 && firstIndex < index)
+      throw new Error(
+        `Item number ${number} repeats the item of prize ${firstIndex + 1}, which can be won only once.`,
+      );
     if (prize.type === 'amount' && prize.asset === COIN && kind === 'fixed_odds')
       throw new Error(
         `Fixed odds mint each prize, and nobody can mint coins. Fill in “Asset number ${number}”, or choose a series.`,
@@ -137,6 +154,6 @@ async function readOutcome(values: FormData, number: number): Promise<TableOutco
   const asset = readAsset(values, `Asset number ${number}`);
   return {
     weight,
-    prize: { type, asset, amount: await readUnits(values, `Amount ${number}`, asset) },
+    prize: { type, asset, amount: await readUnits(values, `Amount ${number}`, asset, 'positive') },
   };
 }

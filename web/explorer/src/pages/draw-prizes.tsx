@@ -6,6 +6,7 @@ import {
   type Draw,
   filterRules,
   getDrawAsset,
+  isValuablePrize,
   listAwardedPrizes,
   listEscrows,
   type Prize,
@@ -101,6 +102,7 @@ export function PrizeRow({
           <p class="small">
             <IndexLink kind="address" index={winner.account} /> with{' '}
             {winner.ticket >= soldCount && 'unsold '}ticket {formatNumber(winner.ticket)}
+            {!isValuablePrize(prize) && ', which did not win, since the amount is 0'}
           </p>
         )}
       </div>

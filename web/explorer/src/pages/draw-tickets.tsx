@@ -167,7 +167,7 @@ function ResultNotice({ account, draw, purchases, prizes, result }: VerifiedTick
       if (!prizes.some(({ prize }) => isValuablePrize(prize)))
         return (
           <Notice tone="neutral" title={`${subject} did not win`}>
-            <p>The beacon picked these tickets only for prizes of 0 coins.</p>
+            <p>The beacon picked these tickets only for prizes with an amount of 0.</p>
           </Notice>
         );
       return (

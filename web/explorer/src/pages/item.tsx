@@ -13,7 +13,7 @@ import { useExpiryStatus } from '../chain/use-expiry.js';
 import { useQuery } from '../chain/use-query.js';
 import { describeExpiry } from '../components/expiry.js';
 import { Disclosure, Field } from '../components/form.js';
-import { hasValue, readAddress } from '../components/form-values.js';
+import { hasValue, readRecipient } from '../components/form-values.js';
 import { CollectionBadge, ItemEmblem, ItemName, useCollectionTerms } from '../components/item.js';
 import { Fact, Page, Section } from '../components/layout.js';
 import {
@@ -119,7 +119,7 @@ export function ItemPage({ index }: { index: number }) {
                 </Section>
               </div>
               {item.owner.type === 'account' && item.owner.id === account ? (
-                <OwnerActions item={index} record={item} height={height} />
+                <OwnerActions account={account} item={index} record={item} height={height} />
               ) : (
                 listing && (
                   <Purchase
@@ -249,10 +249,12 @@ function Purchase({ item, listing, isPlain, accepted: { asset, price }, onAccept
 }
 
 function OwnerActions({
+  account,
   item,
   record: { listing, price, edition, issuer, version },
   height,
 }: {
+  account: number;
   height: number;
   item: number;
   record: Item;
@@ -332,7 +334,7 @@ function OwnerActions({
           createOperation={(values) => ({
             type: 'transfer_item',
             item,
-            recipient: readAddress(values, 'Recipient address', client.chainId),
+            recipient: readRecipient(values, client.chainId, account),
           })}
         >
           <Field label="Recipient address" />

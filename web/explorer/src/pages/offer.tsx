@@ -125,7 +125,7 @@ function requestSale(sale: Acceptance, signer: number): TransactionRequest {
 }
 
 function BestOfferForm({ item, asset }: { item: number; asset: number }) {
-  const { client, monitor } = useExplorer();
+  const { client, monitor, player } = useExplorer();
   const query = useQuery(
     (signal) => client.findBestOffer(item, asset, { signal }),
     [item, asset],
@@ -138,6 +138,8 @@ function BestOfferForm({ item, asset }: { item: number; asset: number }) {
     if (!isOpen) query.retryQuery();
   }, [monitor.height.value]);
   if (!sale || !isOpen) return null;
+  if (sale.offer.bidder === player?.account.value)
+    return <p class="muted">The best offer is your own. Open another one to sell to it.</p>;
   return (
     <RequestForm
       submitLabel="Sell to the best offer"

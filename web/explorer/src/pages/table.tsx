@@ -1,6 +1,5 @@
 import {
   buildPlay,
-  type Client,
   computeTableOdds,
   countUnsoldPlays,
   listProtectedOutcomes,
@@ -14,8 +13,10 @@ import {
   type WithId,
 } from '@dervanta/sdk';
 import type { ReadonlySignal } from '@preact/signals';
+import { useEffect, useRef } from 'preact/hooks';
 import { useLocation } from 'preact-iso/router';
 
+import { countSuppliedPlays } from '../chain/table-supply.js';
 import { useLatest } from '../chain/use-latest.js';
 import { useQuery } from '../chain/use-query.js';
 import { Field } from '../components/form.js';
@@ -70,7 +71,7 @@ export function TablesPage() {
         <PagedView
           listKey={status}
           openList={(options) => client.unverified.listPrizeTables({ ...options, status })}
-          renderEntry={renderTableTile}
+          renderEntry={(table) => <TableTile key={table.id} {...table} />}
           layout="tiles"
           emptyText={`No prize table is ${status}.`}
         />
@@ -79,18 +80,23 @@ export function TablesPage() {
   );
 }
 
-function renderTableTile(table: WithId<PrizeTable>) {
+function TableTile(table: WithId<PrizeTable>) {
+  const { client } = useExplorer();
   const { id, creator, terms, status } = table;
   const isSoldOut = status === 'open' && countUnsoldPlays(table) === 0;
+  const supplyQuery = useQuery((signal) => countSuppliedPlays(client, table, signal), [id, status]);
+  const lacksSupply = supplyQuery.status === 'ready' && supplyQuery.value === 0;
   return (
-    <li key={id}>
+    <li>
       <a class="card tile" href={`/table/${id}`}>
         <div class="stack narrow">
           <p class="row spread small">
             <span class="muted">
               Table {formatNumber(id)} by account {formatNumber(creator)}
             </span>
-            <Badge tone="neutral">{isSoldOut ? 'Sold out' : formatIdentifier(terms.kind)}</Badge>
+            <Badge tone="neutral">
+              {isSoldOut ? 'Sold out' : lacksSupply ? 'Not playable' : formatIdentifier(terms.kind)}
+            </Badge>
           </p>
           <Name name={terms.name} />
           <p class="small">{formatAmount(terms.asset, terms.price)}</p>
@@ -119,39 +125,6 @@ export function PlayPage(id: PlayId) {
       )}
     </Page>
   );
-}
-
-/** Returns the number of plays whose largest prizes the supply caps allow. A series holds all of its prizes. */
-async function countSuppliedPlays(
-  client: Client,
-  { terms, status }: PrizeTable,
-  signal: AbortSignal,
-): Promise<number> {
-  if (terms.kind === 'series' || status !== 'open') return Infinity;
-  const prizes = terms.outcomes.map(({ prize }) => prize);
-  const collections = new Set(
-    prizes.flatMap((prize) => (prize.type === 'edition' ? prize.collection : [])),
-  );
-  const amounts = prizes
-    .filter((prize) => prize.type === 'amount')
-    .filter(({ amount }) => amount > 0n);
-  async function countAssetPlays(asset: number) {
-    const {
-      supply,
-      terms: { supplyCap },
-    } = (await client.getAsset(asset, { signal })).value;
-    if (!supplyCap) return Infinity;
-    return Math.min(
-      ...amounts
-        .filter((prize) => prize.asset === asset)
-        .map(({ amount }) => Number((supplyCap - supply) / amount)),
-    );
-  }
-  const counts = await Promise.all([
-    ...[...collections].map(async (id) => (await client.getMintableCount(id, { signal })).value),
-    ...[...new Set(amounts.map(({ asset }) => asset))].map(countAssetPlays),
-  ]);
-  return Math.min(...counts);
 }
 
 export function TablePage({ index }: { index: number }) {
@@ -329,7 +302,9 @@ function PlayForm({ index, table: verifiedTable, suppliedCount }: PlayFormProps)
   if (suppliedCount === 0)
     return (
       <Notice tone="neutral" title="The table cannot be played">
-        <p>The supply of one of its prizes is used up, or reserved by another table.</p>
+        <p>
+          One of its prizes exceeds the supply that is neither minted nor reserved by another table.
+        </p>
       </Notice>
     );
   const maxCount = Math.min(countUnsoldPlays(table), suppliedCount, MAX_PLAY_COUNT);
@@ -381,13 +356,20 @@ function LatestResult({ table }: { table: number }) {
       }) =>
         sender === player.account.value && operation.type === 'play' && operation.table === table,
     ) ?? {};
-  if (outcome?.status !== 'applied' || outcome.created.type !== 'plays') return null;
+  const purchase =
+    outcome?.status === 'applied' && outcome.created.type === 'plays'
+      ? { height: outcome.height, playIndex: outcome.created.playIndex }
+      : undefined;
+  const element = useRef<HTMLDivElement>(null);
+  const initialHeight = useRef(purchase?.height);
+  // The closed confirmation leaves the viewport below a new result.
+  useEffect(() => {
+    if (purchase?.height !== initialHeight.current) element.current?.scrollIntoView();
+  }, [purchase?.height]);
+  if (!purchase) return null;
   return (
-    <PlayResult
-      title="Your last result"
-      chainId={client.chainId}
-      height={outcome.height}
-      playIndex={outcome.created.playIndex}
-    />
+    <div ref={element}>
+      <PlayResult title="Your last result" chainId={client.chainId} {...purchase} />
+    </div>
   );
 }

@@ -1,7 +1,8 @@
 import { useQuery } from '../chain/use-query.js';
 import { Field } from '../components/form.js';
-import { readAddress, readAmount, readName } from '../components/form-values.js';
+import { readName, readRecipient } from '../components/form-values.js';
 import { Page, Section } from '../components/layout.js';
+import { readDecimal } from '../components/market-fields.js';
 import { BodySummary } from '../components/operation.js';
 import { IndexLink } from '../components/values.js';
 import { useExplorer } from '../context.js';
@@ -91,8 +92,8 @@ export function WalletPage() {
               submitLabel="Send"
               createOperation={(values) => ({
                 type: 'transfer',
-                recipient: readAddress(values, 'Recipient address', client.chainId),
-                amount: readAmount(values, 'Amount'),
+                recipient: readRecipient(values, client.chainId, account),
+                amount: readDecimal(values, 'Amount', 0, 'positive'),
               })}
             >
               <Field label="Recipient address" />

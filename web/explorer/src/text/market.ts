@@ -66,15 +66,21 @@ export function describeListing({
   return parts.filter(Boolean).join(', ');
 }
 
+/** Returns the royalty and the commission, or the empty string if both are 0. */
+export function describeDeductions(asset: Id, shares: Omit<PriceShares, 'proceeds'>): string {
+  return (['royalty', 'commission'] as const)
+    .filter((name) => shares[name] > 0n)
+    .map((name) => `a ${name} of ${formatAmount(asset, shares[name])}`)
+    .join(' and ');
+}
+
 function describeShares(
   preposition: string,
   asset: number,
   shares: Omit<PriceShares, 'proceeds'>,
 ): string {
-  const parts = (['royalty', 'commission'] as const)
-    .filter((name) => shares[name] > 0n)
-    .map((name) => `a ${name} of ${formatAmount(asset, shares[name])}`);
-  return parts.length > 0 ? `, ${preposition} ${parts.join(' and ')}` : '';
+  const deductions = describeDeductions(asset, shares);
+  return deductions && `, ${preposition} ${deductions}`;
 }
 
 export function describePayment(payment: NonNullable<TradeEntry['payment']>): string {

@@ -1,4 +1,5 @@
 import { type ApiError, describeBody, type Hex, type Transaction } from '@dervanta/sdk';
+import { useEffect } from 'preact/hooks';
 
 import { Disclosure } from '../components/form.js';
 import { Icon } from '../components/icon.js';
@@ -32,8 +33,17 @@ const REASON_BY_REFUSAL = new Map([
   ['invalid_signature', 'a signature is invalid, or an account has another key'],
 ]);
 
-/** The progress of the visitor's transactions, which stays visible on every page. */
+/** The progress of the visitor's transactions, on every page. Following a link dismisses the applied ones. */
 export function Activity({ outbox }: { outbox: Outbox }) {
+  useEffect(() => {
+    // A change of the path would not do, since a creation opens the new record by itself.
+    const dismissOnLink = ({ target }: MouseEvent) => {
+      if (target instanceof Element && target.closest('a[href]:not([download])'))
+        void outbox.dismissAppliedSubmissions();
+    };
+    document.addEventListener('click', dismissOnLink);
+    return () => document.removeEventListener('click', dismissOnLink);
+  }, [outbox]);
   return (
     <aside class="activity container" aria-label="Your transactions">
       <ul class="stack narrow" aria-live="polite">

@@ -15,7 +15,7 @@ import { QueryView } from '../components/query-view.js';
 import { Name, RecordLink, SignerLabel } from '../components/values.js';
 import type { Explorer } from '../context.js';
 import { formatCoins, formatCount } from '../text/format.js';
-import { formatAmount } from '../text/market.js';
+import { describeDeductions, formatAmount } from '../text/market.js';
 
 /** Returns whether `effect` changes nothing. */
 export function isEmptyEffect({ coins, royalty, ...changes }: AccountEffect): boolean {
@@ -53,7 +53,7 @@ interface NetResultProps {
 
 /** What all `steps` of a request together change for the visitor, without the fee. */
 export function NetResult({ effect, items, steps }: NetResultProps) {
-  const { coins, royalty, listings, unlistedItems } = effect;
+  const { coins, deductions, listings, unlistedItems } = effect;
   const renderItem = (item: number | Reference | Mint) =>
     typeof item === 'number' ? (
       items
@@ -99,9 +99,9 @@ export function NetResult({ effect, items, steps }: NetResultProps) {
             ...plays,
           ]}
         >
-          {royalty > 0n && (
-            <p class="small">after a royalty of {formatCoins(royalty)} on your sales</p>
-          )}
+          {deductions.map((shares) => (
+            <p class="small">after {describeDeductions(shares.asset, shares)} on your sales</p>
+          ))}
           {effect.publicSales.length > 0 && (
             <p class="small">
               from your public listing. If another buyer is first, that one pays you instead.

@@ -38,6 +38,8 @@ export interface AccountEffect {
   assets: { asset: number | Reference; amount: bigint }[];
   /** The royalties that are deducted from the account's sales in coins. */
   royalty: bigint;
+  /** What is deducted from its sales, for each asset that has a deduction. */
+  deductions: { asset: number | Reference; royalty: bigint; commission: bigint }[];
   /** The existing items that it owns only before, and only after. */
   givenItems: number[];
   receivedItems: number[];
@@ -105,10 +107,12 @@ export function computeEffect(
   const getBalance = (state: Records) => state.account.get(account)?.balance ?? 0n;
   const isOwned = (item: Item | undefined) =>
     item?.owner.type === 'account' && item.owner.id === account;
+  const deductions = sumDeductions(simulation, account);
   const effect: AccountEffect = {
     coins: getBalance(records) - getBalance(before),
     assets: compareHoldings(before, records, account),
-    royalty: simulation.royaltyBySeller.get(account) ?? 0n,
+    royalty: deductions.find(({ asset }) => asset === COIN)?.royalty ?? 0n,
+    deductions,
     givenItems: [],
     receivedItems: simulation.returnedPrizes.flatMap(({ item, creator }) =>
       creator === account ? [item] : [],
@@ -159,6 +163,20 @@ export function computeEffect(
   }
   effect.receivedItems.sort(compareNumbers);
   return effect;
+}
+
+function sumDeductions({ sales }: Simulation, account: number): AccountEffect['deductions'] {
+  const totalByAsset = new Map<number, AccountEffect['deductions'][number]>();
+  for (const { seller, asset, royalty, commission } of sales) {
+    if (seller !== account || royalty + commission === 0n) continue;
+    const total = totalByAsset.get(asset);
+    totalByAsset.set(asset, {
+      asset: describeId(asset),
+      royalty: royalty + (total?.royalty ?? 0n),
+      commission: commission + (total?.commission ?? 0n),
+    });
+  }
+  return [...totalByAsset.values()];
 }
 
 function compareHoldings(

@@ -74,8 +74,8 @@ export class Rejection extends Error {
 }
 
 export class SimulatedState {
-  /** The royalties in coins. */
-  readonly royaltyBySeller = new Map<number, bigint>();
+  /** The division of the price of each sale. */
+  readonly sales: (PriceShares & { seller: number; asset: number })[] = [];
   /** The items that a step lists. */
   readonly listedItems = new Set<number>();
   /** The current owner of each item that a step buys before any lists it. No signature binds this seller. */
@@ -178,8 +178,7 @@ export class SimulatedState {
       this.royaltyGuard.recordShare(commission.recipient, buyer, price);
       this.creditAsset(commission.recipient, asset, shares.commission);
     }
-    if (asset === COIN)
-      this.royaltyBySeller.set(seller, (this.royaltyBySeller.get(seller) ?? 0n) + shares.royalty);
+    this.sales.push({ ...shares, seller, asset });
     return shares;
   }
 
