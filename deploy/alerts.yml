@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "The step {{ $labels.step }} lacks {{ $value }} shares or votes."
 
+      - alert: DervantaShardBlocked
+        expr: avg_over_time(dervanta_consensus_view[10m]) > 0.25 and dervanta_shards > 1 and changes(dervanta_final_height[2m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Heights need several views, so a shard may lack its majority. Run `dervanta status` while one waits."
+
       - alert: DervantaDisconnected
         expr: dervanta_state{state="disconnected"} == 1
         for: 1m

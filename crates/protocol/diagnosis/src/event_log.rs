@@ -86,6 +86,7 @@ fn write_event(diagnosis: &DiagnosisResponse, is_pause_open: bool) {
             required_count = shortfall.map(|shortfall| shortfall.required_count),
             missing_count =
                 shortfall.and_then(|shortfall| Some(shortfall.tally.as_ref()?.missing_count)),
+            shard = diagnosis.iter_blocking_shards().next().map(|tally| tally.shard),
             detail = diagnosis.message,
             "the chain is paused"
         ),

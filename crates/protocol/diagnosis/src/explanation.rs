@@ -59,6 +59,7 @@ fn describe_state(diagnosis: &DiagnosisResponse) -> String {
             let sentences = [start, describe_reason(diagnosis)].into_iter().chain(shortfalls);
             let notice = diagnosis.querying.then(|| "A new count is in progress.".to_owned());
             sentences
+                .chain(diagnosis.iter_blocking_shards().map(describe_shard))
                 .chain(diagnosis.missing_role.and_then(describe_missing_role))
                 .chain(notice)
                 .collect::<Vec<_>>()
@@ -151,6 +152,14 @@ fn describe_shortfall(shortfall: &Shortfall) -> String {
     }
 }
 
+fn describe_shard(tally: &ShardTally) -> String {
+    let ShardTally { shard, seen_count, required_count, .. } = tally;
+    format!(
+        "Shard {shard} lacks its majority of {required_count} prepare votes: {seen_count} seen, {} missing.",
+        required_count - seen_count
+    )
+}
+
 fn describe_participation(diagnosis: &DiagnosisResponse) -> Option<String> {
     let cause = match diagnosis.participation {
         _ if diagnosis.checkpoint_required => "it needs a current checkpoint",
@@ -187,6 +196,10 @@ fn choose_advice(diagnosis: &DiagnosisResponse) -> Option<String> {
              validators' uplinks, and whether their peer ports are under attack."
         }
         (_, Some(PauseReason::BlockDownload)) => "Check this machine's network.",
+        _ if diagnosis.iter_blocking_shards().next().is_some() => {
+            "Keep this node running; the quorum suffices from view 2 on. Each height takes two view \
+             timeouts until enough of the shard's absent validators vote, or an epoch has new shards."
+        }
         _ if diagnosis.participation == Participation::IncompleteLog => {
             "First restart the absent validators that have their safety logs. Only if those leave \
              no quorum, stop this node and run `dervanta recover`, which risks a double vote."

@@ -273,6 +273,7 @@ impl Monitor {
             let validators = host.validators.clone();
             let beacon_roles = replica.get_step_roles(PauseReason::Beacon);
             let query = Query::new(height, view, steps, validators, self.query_timeout)
+                .with_shards(replica.get_shards().clone())
                 .with_beacon_roles(
                     beacon_roles
                         .filter(|_| stall.reason != PauseReason::Beacon && !host.is_suspended),

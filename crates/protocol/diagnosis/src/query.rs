@@ -11,8 +11,10 @@ use std::time::Duration;
 use dervanta_consensus::StepRoles;
 use dervanta_crypto::Sampler;
 use dervanta_overlay::Grid;
-use dervanta_types::api::{MAX_ABSENT_VALIDATOR_COUNT, MissingRole, PauseReason, Tally};
-use dervanta_types::{Bitmap, Height, ValidatorId, View};
+use dervanta_types::api::{
+    MAX_ABSENT_VALIDATOR_COUNT, MissingRole, PauseReason, ShardTally, Tally,
+};
+use dervanta_types::{Bitmap, BlockId, Height, Shards, ValidatorId, View, Vote, VoteKind};
 
 use super::link_scores::LinkScores;
 use super::message::{CollectorReport, DiagnosisMessage, LinkReport};
@@ -29,6 +31,7 @@ pub(super) struct Query {
     batch_deadline: Option<Duration>,
     batch_size: usize,
     steps: Vec<(PauseReason, StepRoles)>,
+    shards: Arc<Shards>,
     /// See [`Self::with_beacon_roles`].
     beacon_roles: Option<StepRoles>,
     /// Whether the beacon has replaced the initial `steps`.
@@ -72,6 +75,7 @@ impl Query {
             batch_deadline: None,
             batch_size: FIRST_BATCH_SIZE,
             steps,
+            shards: Arc::default(),
             beacon_roles: None,
             is_beacon_lost: false,
             pending_peers: BTreeSet::new(),
@@ -79,6 +83,11 @@ impl Query {
             reports: BTreeMap::new(),
             link_scores: LinkScores::new(validators),
         }
+    }
+
+    /// Makes the tally of prepare votes name those of `shards` that lack their majority.
+    pub fn with_shards(self, shards: Arc<Shards>) -> Self {
+        Self { shards, ..self }
     }
 
     /// Makes the query count beacon shares instead of its steps if most answers lack the beacon.
@@ -178,7 +187,42 @@ impl Query {
             max_seen_count: counts.fold(seen_count, u32::max),
             collector_count: answers.len() as u32,
             absent_validators: absent_ids.into_iter().take(MAX_ABSENT_VALIDATOR_COUNT).collect(),
+            blocked_shards: match step {
+                PauseReason::Prepare => self.list_blocked_shards(roles, &seen_ids, view),
+                _ => Vec::new(),
+            },
         })
+    }
+
+    /// Returns the shards that lack their majority if `seen_ids` have prepared a block in `view`.
+    fn list_blocked_shards(
+        &self,
+        roles: &StepRoles,
+        seen_ids: &BTreeSet<ValidatorId>,
+        view: View,
+    ) -> Vec<ShardTally> {
+        let (seen_positions, absent_positions): (Vec<_>, Vec<_>) = (0..roles.signers.len())
+            .partition(|&position| seen_ids.contains(&roles.signers[position]));
+        // A report names no block, and the requirement is the same for all.
+        let vote = Vote { height: self.height, view, kind: VoteKind::Prepare(BlockId([0; 32])) };
+        let shortfalls =
+            self.shards.iter_shortfalls(&vote, self.shards.count_signers(seen_positions));
+        let tallies = shortfalls.map(|shortfall| {
+            let absent_ids: BTreeSet<_> = (absent_positions.iter())
+                .filter(|&&position| self.shards.get_shard(position) == shortfall.shard)
+                .map(|&position| roles.signers[position])
+                .collect();
+            ShardTally {
+                shard: shortfall.shard as u32,
+                seen_count: shortfall.signer_count as u32,
+                required_count: shortfall.required_count as u32,
+                absent_validators: absent_ids
+                    .into_iter()
+                    .take(MAX_ABSENT_VALIDATOR_COUNT)
+                    .collect(),
+            }
+        });
+        tallies.collect()
     }
 
     /// Returns the role that `step` lacks as of `view`, if the answers show one.
@@ -196,7 +240,11 @@ impl Query {
                 false => Some(signer_role),
             };
         }
-        let missing_count = self.compute_tally(step, view)?.missing_count as usize;
+        let tally = self.compute_tally(step, view)?;
+        let missing_count = tally.missing_count as usize;
+        if missing_count == 0 {
+            return (!tally.blocked_shards.is_empty()).then_some(signer_role);
+        }
         let seen_ids =
             self.partition_signers(&self.sort_answers(step, roles, view), roles).seen_ids;
         let grid = Grid::new(roles.signers.len());
@@ -209,11 +257,7 @@ impl Query {
             .sum();
         let lacks_rows =
             roles.group_id.is_none() && has_signers && unreported_count >= missing_count;
-        (missing_count > 0).then_some(if lacks_rows {
-            MissingRole::Aggregators
-        } else {
-            signer_role
-        })
+        Some(if lacks_rows { MissingRole::Aggregators } else { signer_role })
     }
 
     /// A signer is absent if it was asked and has not answered, is suspended, or is a voter that

@@ -6,7 +6,7 @@ use dervanta_consensus::{FIRST_GUEST_ID, HeldSignatures, RoundProgress, StepRole
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::api::*;
 use dervanta_types::clock::ClockReading;
-use dervanta_types::{GroupId, Height, ValidatorId, View};
+use dervanta_types::{GroupId, Height, Shards, ValidatorId, View};
 
 use super::clock::ClockCheck;
 use super::explanation::add_explanation;
@@ -210,6 +210,67 @@ fn names_the_missing_role() {
             }
         }
         assert_eq!(query.find_missing_role(step, View(0)), expected_role, "case {index}");
+    }
+}
+
+/// Returns the diagnosis of `step` in `view`, in which the validators with `has_voted` have cast every
+/// vote. The 300 validators are in four shards, by their IDs modulo 4.
+fn diagnose_sharded_votes(
+    step: PauseReason,
+    view: View,
+    has_voted: fn(usize) -> bool,
+) -> DiagnosisResponse {
+    let shards = Shards::from_indices((0..300).map(|id| (id % 4) as u8).collect());
+    let steps = vec![(step, create_roles(None, 0..16))];
+    let mut query =
+        Query::new(HEIGHT, view, steps, [].into(), Duration::ZERO).with_shards(shards.into());
+    let [prepare, skip] = [(); 2].map(|()| (0..300).filter(|&id| has_voted(id)).collect());
+    let signatures = HeldSignatures { prepare, skip, ..HeldSignatures::default() };
+    let report = CollectorReport { signatures, ..create_report(view.0, 0) };
+    let mut sampler = Sampler::new(Hash::ZERO);
+    while let QueryPoll::Send { recipients, .. } = query.poll_batch(Duration::ZERO, &mut sampler) {
+        recipients.into_iter().for_each(|id| query.add_report(id, report.clone()));
+    }
+    let tally = query.compute_tally(step, view);
+    add_explanation(DiagnosisResponse {
+        state: NodeState::Paused,
+        view,
+        reason: Some(step),
+        missing_role: query.find_missing_role(step, view),
+        shortfalls: vec![Shortfall {
+            step,
+            group_id: None,
+            signer_count: 300,
+            required_count: 201,
+            tally,
+        }],
+        ..DiagnosisResponse::default()
+    })
+}
+
+#[test]
+fn names_a_shard_that_lacks_its_majority_only_where_it_is_the_cause() {
+    let has_voted = |id| id % 4 != 2 || id < 4 * 37;
+    for view in [0, 1].map(View) {
+        let diagnosis = diagnose_sharded_votes(PauseReason::Prepare, view, has_voted);
+        let absent_validators = (150..300).step_by(4).map(ValidatorId).collect();
+        let expected =
+            ShardTally { shard: 2, seen_count: 37, required_count: 38, absent_validators };
+        assert_eq!(Vec::from_iter(diagnosis.iter_blocking_shards()), [&expected]);
+        assert_eq!(diagnosis.missing_role, Some(MissingRole::Voters));
+        let expected_text = "262 seen, 0 missing. \
+            Shard 2 lacks its majority of 38 prepare votes: 37 seen, 1 missing.";
+        assert!(diagnosis.message.ends_with(expected_text), "{}", diagnosis.message);
+        assert!(diagnosis.advice.unwrap().contains("two view timeouts"));
+    }
+    for diagnosis in [
+        diagnose_sharded_votes(PauseReason::Prepare, View(0), |id| id % 4 != 2 || id < 4 * 38),
+        diagnose_sharded_votes(PauseReason::Prepare, View(0), |id| id % 4 < 2),
+        diagnose_sharded_votes(PauseReason::Prepare, View(2), has_voted),
+        diagnose_sharded_votes(PauseReason::Skip, View(0), has_voted),
+    ] {
+        assert_eq!(diagnosis.iter_blocking_shards().next(), None);
+        assert!(!diagnosis.message.contains("Shard"), "{}", diagnosis.message);
     }
 }
 
@@ -430,6 +491,7 @@ fn minority_of_false_reports_changes_only_the_range() {
         max_seen_count: 10,
         collector_count: 7,
         absent_validators: (104..110).map(ValidatorId).collect(),
+        blocked_shards: Vec::new(),
     };
     assert_eq!(query.compute_tally(PauseReason::Beacon, View(0)), Some(expected));
 }

@@ -150,6 +150,24 @@ pub struct StatusResponse {
     #[serde(default)]
     #[schema(required = true)]
     pub access: AccessStatus,
+    /// The verification shards of the height in progress. A node before version 6 omits them.
+    #[serde(default)]
+    pub shards: ShardStatus,
+}
+
+/// The shards among which the validators divide the account signatures.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShardStatus {
+    /// The number of shards: 1, 2, 4 or 8.
+    pub count: u32,
+    /// The shard of the node's validator, from 0. It is `None` outside the validator set.
+    pub own_index: Option<u32>,
+}
+
+impl Default for ShardStatus {
+    fn default() -> Self {
+        Self { count: 1, own_index: None }
+    }
 }
 
 /// What a node has measured of its connection to the network, and what it has declared.

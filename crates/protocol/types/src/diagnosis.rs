@@ -51,6 +51,15 @@ pub struct DiagnosisResponse {
     pub clock_error_ms: Option<i64>,
 }
 
+impl DiagnosisResponse {
+    /// Returns the shards that lack their majority although the quorum has voted. Without the quorum
+    /// they are no cause, since it suffices from view 2 on.
+    pub fn iter_blocking_shards(&self) -> impl Iterator<Item = &ShardTally> {
+        let tallies = self.shortfalls.iter().filter_map(|shortfall| shortfall.tally.as_ref());
+        tallies.filter(|tally| tally.missing_count == 0).flat_map(|tally| &tally.blocked_shards)
+    }
+}
+
 /// Whether a node advances.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -80,7 +89,7 @@ pub enum PauseReason {
     Proposal,
     /// A threshold of shares on one block from this height's group.
     Notarization,
-    /// A quorum of prepare votes.
+    /// A quorum of prepare votes, which in views 0 and 1 includes over half of every shard.
     Prepare,
     /// A quorum of commit votes.
     Commit,
@@ -170,6 +179,23 @@ pub struct Tally {
     /// Collectors that answered.
     pub collector_count: u32,
     /// The first 256 signers that `seen_count` omits, ascending.
+    pub absent_validators: Vec<ValidatorId>,
+    /// The shards that lack their majority, ascending. Only prepare votes of views 0 and 1 need
+    /// one. The field is absent if there is no such shard.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub blocked_shards: Vec<ShardTally>,
+}
+
+/// The prepare votes of a verification shard that lacks its majority.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ShardTally {
+    /// Index of the shard.
+    pub shard: u32,
+    /// The number of its validators that the step's `seen_count` includes.
+    pub seen_count: u32,
+    /// The lowest number that is over half of the shard.
+    pub required_count: u32,
+    /// The first 256 of its other validators, ascending.
     pub absent_validators: Vec<ValidatorId>,
 }
 

@@ -27,6 +27,7 @@ pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
         ("paused", "Whether the chain is paused", (diagnosis.state == NodeState::Paused).into()),
         ("in_validator_set", "Whether the node is expected to vote", is_member.into()),
         ("voting", "Whether the restart fence is final", status.voting.into()),
+        ("shards", "Verification shards of the height in progress", status.shards.count.into()),
         ("neighbours", "Peers that should be connected", diagnosis.neighbour_count.into()),
         ("connected_neighbours", "Those that are", diagnosis.connected_neighbour_count.into()),
         ("sync_target_height", "Final height of the neighbours", target_height.0),
@@ -36,6 +37,13 @@ pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
         ("snapshot_received_bytes", "Bytes received of it", snapshot.received_bytes),
     ] {
         registry.register(name, help, ConstGauge::new(value as f64));
+    }
+    if let Some(index) = status.shards.own_index {
+        registry.register(
+            "shard_index",
+            "Verification shard of this validator",
+            ConstGauge::new(index),
+        );
     }
     let clock_error = ConstGauge::new(diagnosis.clock_error_ms.unwrap_or(0) as f64 / 1000.0);
     registry.register("clock_error_seconds", "Lead of a wrong clock over the chain", clock_error);
@@ -66,5 +74,13 @@ pub(crate) fn read_diagnosis_metrics(chain: &Chain) -> Registry {
     register_family("required_signatures", "Threshold or quorum", "step", required_counts);
     let missing_counts = list_counts(|shortfall| Some(shortfall.tally.as_ref()?.missing_count));
     register_family("missing_signatures", "Missing shares or votes", "step", missing_counts);
+    let shard_counts = (diagnosis.iter_blocking_shards())
+        .map(|tally| (tally.shard.to_string(), tally.required_count - tally.seen_count));
+    register_family(
+        "missing_shard_votes",
+        "Prepare votes that a shard lacks",
+        "shard",
+        shard_counts.collect(),
+    );
     registry
 }

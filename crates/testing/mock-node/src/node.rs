@@ -385,6 +385,7 @@ async fn get_status(State(node): State<Node>) -> Json<StatusResponse> {
         indexed_height: None,
         chain_participation: Default::default(),
         own_participation: None,
+        shards: Default::default(),
         access: AccessStatus { region: Some(Region(5)), ..AccessStatus::default() },
         protocol: ProtocolStatus { version: chain.version, ..ProtocolStatus::default() },
     })

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use dervanta_client::{NodeClient, VerificationError};
+use dervanta_types::ValidatorId;
 use dervanta_types::api::{DiagnosisResponse, StatusResponse};
 use futures::future::select_ok;
 use serde_json::{Value, json};
@@ -67,6 +68,10 @@ async fn fetch_first_status(options: &GlobalOptions) -> Result<(NodeClient, Stat
     Err(last_error)
 }
 
+fn format_ids(ids: &[ValidatorId]) -> Value {
+    json!(Vec::from_iter(ids.iter().map(ToString::to_string)).join(" "))
+}
+
 /// Returns the rows that a person reads first. `message` states the counts and the sync progress.
 fn summarize_diagnosis(diagnosis: &DiagnosisResponse) -> Value {
     let mut rows = json!({ "state": diagnosis.state, "message": diagnosis.message });
@@ -75,8 +80,10 @@ fn summarize_diagnosis(diagnosis: &DiagnosisResponse) -> Value {
     }
     if let Some(tally) = diagnosis.shortfalls.iter().find_map(|shortfall| shortfall.tally.as_ref())
     {
-        let ids: Vec<_> = tally.absent_validators.iter().map(ToString::to_string).collect();
-        rows["absent_validators"] = json!(ids.join(" "));
+        rows["absent_validators"] = format_ids(&tally.absent_validators);
+    }
+    for tally in diagnosis.iter_blocking_shards() {
+        rows[format!("absent_in_shard_{}", tally.shard)] = format_ids(&tally.absent_validators);
     }
     let (connected_count, count) = (diagnosis.connected_neighbour_count, diagnosis.neighbour_count);
     rows["neighbours"] = json!(format!("{connected_count} of {count} connected"));

@@ -56,6 +56,7 @@ async fn serve_mock_statuses(manifest: &DevnetManifest, voting_count: usize) {
             chain_participation: Default::default(),
             own_participation: None,
             access: Default::default(),
+            shards: Default::default(),
             protocol: Default::default(),
             clock_ms: 0,
             executed_tip: dervanta_types::StateStatement {

@@ -138,6 +138,19 @@ export const ACCESS_STATUS = codec.defineRecord<AccessStatus>({
   dialable: codec.defineOptional(codec.BOOLEAN),
 });
 
+/** The shards among which the validators divide the account signatures. */
+export interface ShardStatus {
+  /** The number of shards: 1, 2, 4 or 8. */
+  count: number;
+  /** The shard of the node's validator, from 0. It is `null` outside the validator set. */
+  ownIndex: number | null;
+}
+
+export const SHARD_STATUS = codec.defineRecord<ShardStatus>({
+  count: codec.U32,
+  ownIndex: codec.defineOptional(codec.U32),
+});
+
 /** `GET /v1/status` */
 export interface NodeStatus {
   /** The chain. */
@@ -178,6 +191,8 @@ export interface NodeStatus {
   ownParticipation: ValidatorParticipation | null;
   /** The node's location and its connection to the network. */
   access: AccessStatus;
+  /** The verification shards of the height in progress. A node before version 6 omits them. */
+  shards: ShardStatus | null;
 }
 
 export const NODE_STATUS = codec.defineRecord<NodeStatus>({
@@ -200,6 +215,7 @@ export const NODE_STATUS = codec.defineRecord<NodeStatus>({
   chainParticipation: CHAIN_PARTICIPATION,
   ownParticipation: codec.defineOptional(VALIDATOR_PARTICIPATION),
   access: ACCESS_STATUS,
+  shards: codec.defineOptional(SHARD_STATUS),
 });
 
 /** Whether a node advances. */
@@ -249,6 +265,25 @@ export const MISSING_ROLE = codec.defineOpenEnum(
   'other',
 );
 
+/** The prepare votes of a verification shard that lacks its majority. */
+export interface ShardTally {
+  /** Index of the shard. */
+  shard: number;
+  /** The number of its validators that the step's `seen_count` includes. */
+  seenCount: number;
+  /** The lowest number that is over half of the shard. */
+  requiredCount: number;
+  /** The first 256 of its other validators, ascending. */
+  absentValidators: number[];
+}
+
+export const SHARD_TALLY = codec.defineRecord<ShardTally>({
+  shard: codec.U32,
+  seenCount: codec.U32,
+  requiredCount: codec.U32,
+  absentValidators: codec.defineList(codec.U32, 256),
+});
+
 /** The signatures that collectors claim to hold. */
 export interface Tally {
   /** The number of available signers that at least half of the collectors have heard from. */
@@ -263,6 +298,8 @@ export interface Tally {
   collectorCount: number;
   /** The first 256 signers that `seen_count` omits, ascending. */
   absentValidators: number[];
+  /** The shards that lack their majority, ascending. Only prepare votes of views 0 and 1 need one. The field is absent if there is no such shard. */
+  blockedShards: ShardTally[] | null;
 }
 
 export const TALLY = codec.defineRecord<Tally>({
@@ -272,6 +309,7 @@ export const TALLY = codec.defineRecord<Tally>({
   maxSeenCount: codec.U32,
   collectorCount: codec.U32,
   absentValidators: codec.defineList(codec.U32, 256),
+  blockedShards: codec.defineOptional(codec.defineList(SHARD_TALLY, 256)),
 });
 
 /** A threshold signature or a certificate that does not exist yet. */

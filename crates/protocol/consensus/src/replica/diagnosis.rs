@@ -1,9 +1,12 @@
 //! Read-only views of the height in progress, from which a host explains a pause.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_types::api::{Participation, PauseReason};
-use dervanta_types::{Bitmap, GroupId, Height, ValidatorId, View, VoteKind, compute_threshold};
+use dervanta_types::{
+    Bitmap, GroupId, Height, Shards, ValidatorId, View, VoteKind, compute_threshold,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
@@ -135,6 +138,11 @@ impl Replica {
             | PauseReason::CheckpointRequired
             | PauseReason::Other => None,
         }
+    }
+
+    /// Returns the verification shards of the height in progress.
+    pub fn get_shards(&self) -> &Arc<Shards> {
+        &self.round.context.shards
     }
 
     /// Returns what this node holds as a collector; nothing, if it is none.

@@ -6,6 +6,7 @@ mod certificate_file;
 mod certification;
 mod key_paths;
 mod recent_plays;
+mod shards;
 mod tip_tracker;
 mod versions;
 mod visible_state;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use dervanta_api::Progress;
+use dervanta_context::ShardCache;
 use dervanta_crypto::BlsSignature;
 use dervanta_state::Rules;
 use dervanta_storage::StoragePath;
@@ -51,6 +53,7 @@ pub struct ChainHead {
     /// The IDs that the pending checkpoints require above the tip.
     proven_block_ids: Mutex<BTreeMap<Height, BlockId>>,
     beacon_file: BeaconFile,
+    shard_cache: Mutex<ShardCache>,
     pub(crate) recent_plays: RecentPlays,
     clock: Arc<dyn NodeClock>,
     /// Frees replaced states.
@@ -84,6 +87,7 @@ impl ChainHead {
             tracker: Mutex::new(tracker),
             proven_block_ids: Mutex::default(),
             beacon_file: BeaconFile::open(directory)?,
+            shard_cache: Mutex::default(),
             clock,
             deallocation_thread,
         })
@@ -215,8 +219,9 @@ impl ChainHead {
     }
 
     pub(crate) fn get_status(&self, oldest_height: Height) -> StatusResponse {
-        let protocol = self.get_protocol_status();
-        self.tracker.lock().get_status(&self.genesis, oldest_height, protocol)
+        let (protocol, shards) = (self.get_protocol_status(), self.get_shard_status());
+        let status = self.tracker.lock().get_status(&self.genesis, oldest_height, protocol);
+        StatusResponse { shards, ..status }
     }
 
     /// Returns a receiver of every change of [`Progress`].

@@ -107,6 +107,10 @@ impl TipTracker {
             is_caught_up.then(|| self.caught_up_height.unwrap_or(state.tip.height));
     }
 
+    pub fn get_local_id(&self) -> Option<ValidatorId> {
+        self.local_id
+    }
+
     pub fn set_local_id(&mut self, local_id: ValidatorId) {
         self.local_id = Some(local_id);
     }
@@ -281,6 +285,7 @@ impl TipTracker {
             indexed: false,
             indexed_height: None,
             access: Default::default(),
+            shards: Default::default(),
             protocol,
             chain_participation,
             own_participation,

@@ -25,6 +25,7 @@ mod published;
 mod reads;
 mod receipts;
 mod recovery;
+mod shards;
 mod sharing;
 mod signers;
 mod slow_disk;

@@ -47,6 +47,12 @@ impl Fixture {
         Self::with_parameters(Parameters { round_interval_ms, ..Parameters::default() })
     }
 
+    pub fn with_min_shard_size(size: u64) -> Self {
+        let extension =
+            ParameterExtension::default().with_value(&ExtensionParameter::MIN_SHARD_SIZE, size);
+        Self::with_parameters(Parameters { extension, ..Parameters::default() })
+    }
+
     pub fn with_parameters(parameters: Parameters) -> Self {
         Self::with_ledger(parameters, LedgerBuilder::new())
     }

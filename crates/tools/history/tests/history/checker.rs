@@ -81,6 +81,7 @@ impl TestHistory {
             chain_participation: Default::default(),
             own_participation: None,
             access: Default::default(),
+            shards: Default::default(),
             protocol: Default::default(),
             clock_ms: 0,
             executed_tip: StateStatement {
