@@ -17,7 +17,9 @@ impl ProofService {
     ) -> ReadResult<TicketPage> {
         let (state, _) = self.select_state(root_height)?;
         let (height, draw) = (state.tip.height, self.load_draw(&state, id, access)?);
-        let encode_cursor = |index: u32| encode_view_cursor(height, index);
+        // The next request waits for the cursor's height, which in a pause may never be certified.
+        let cursor_height = height.min(self.head.get_visible_height());
+        let encode_cursor = |index: u32| encode_view_cursor(cursor_height, index);
         let build_page = |purchases: &[Purchase]| {
             let start = purchases.len().min(cursor as usize);
             let end = purchases.len().min(start.saturating_add(limit));

@@ -287,6 +287,30 @@ async fn serves_alternating_pages_of_two_settled_draws_from_the_disk() {
 }
 
 #[tokio::test]
+async fn ticket_cursor_of_an_uncertified_tip_works_in_a_pause() {
+    let fixture = Fixture::new();
+    let mut node = fixture.start_node().await;
+    node.commit_empty_blocks(1);
+    let terms = DrawTerms {
+        name: "draw".into(),
+        ticket_price: Amount(1),
+        ticket_cap: 9,
+        close_time_ms: u64::MAX,
+        prizes: vec![Prize::Coins(Amount(5))],
+    };
+    let buy_tickets = |ticket_count| Operation::BuyTickets { draw: DrawId(0), ticket_count };
+    let operations = [Operation::CreateDraw(terms.into()), buy_tickets(1), buy_tickets(2)];
+    let transactions = operations.map(|operation| fixture.sign_operation(0, 9, operation));
+    node.apply_block(&node.build_block(&transactions, get_unix_time_ms()));
+
+    let path = "/v1/draws/0/tickets?root_height=2&allow_stale=true&limit=1";
+    let cursor = node.api.get_json::<TicketPage>(path).await.next_cursor.unwrap();
+    let page: TicketPage = node.api.get_json(&format!("{path}&cursor={cursor}")).await;
+    assert_eq!(page.purchases, [Purchase { buyer: AccountId(0), ticket_count: 2 }]);
+    assert_eq!((page.height, page.next_cursor), (Height(2), None));
+}
+
+#[tokio::test]
 async fn tells_only_an_outdated_sdk_to_update() {
     let fixture = Fixture::new();
     let node = fixture.start_node().await;
