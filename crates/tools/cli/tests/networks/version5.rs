@@ -30,7 +30,7 @@ async fn continues_from_different_tips_with_every_stored_format() {
     let mut chain = StoredDevnet::open_archive(5, "devnet.tar.xz", PORTS).await;
     let answers = read_answers_with_expiries(&chain);
     check_stored_formats(&mut chain, 5, answers, LAST_STORED_HEIGHT).await;
-    assert_eq!(chain.run_command("validator show 4")["status"], "ejected");
+    assert_eq!(chain.run_command("validator show 4")["stage"], "ejected");
 
     // The ejected node has only the first blocks.
     chain.devnet.restart_node(4).unwrap();
