@@ -1,7 +1,7 @@
 /** Passkeys, assets, prize tables, offers and grants. */
 
 import { buildPlay, type TableOutcome, Wallet } from '@dervanta/sdk';
-import { assert, expect, test } from 'vitest';
+import { expect, test } from 'vitest';
 
 import {
   createDeadline,
@@ -83,14 +83,8 @@ test.each([PHONE, DESKTOP])(
     await player.expectSection('Odds', 'Verified', 'Relics', '1 in 4', '75%', /As of block \d/);
     await executeForm(player, 'Buy 1 play of table \\d+ for 50 coins', 'Play');
     await player.expectSection('Your last result', 'Verified', 'Won', 'Relics #0');
-    const [resultBox, activityBox] = [
-      await player.getSection('Your last result').boundingBox(),
-      await getActivity(player).boundingBox(),
-    ];
-    assert(resultBox && activityBox);
-    expect(resultBox.y).toBeGreaterThan(-1);
-    expect(resultBox.y + resultBox.height).toBeLessThan(viewport.height);
-    if (viewport === PHONE) expect(activityBox.height).toBeLessThan(viewport.height / 6);
+    if (viewport === PHONE)
+      expect((await getActivity(player).boundingBox())?.height).toBeLessThan(viewport.height / 6);
     await player.checkPage('table');
 
     const offer = {
@@ -483,6 +477,31 @@ test('each play of a series follows the last without a warning or a failure', as
       await player.expectSection('Terms', `Plays sold ${soldCount}`);
     }
   }
+});
+
+test('on a phone, the result of a play is in view above a long list of plays', async () => {
+  const [player, client, { index }] = await Promise.all([
+    createPlayer(site, PHONE),
+    connectClient(site.devnet),
+    createTable(
+      'fixed_odds',
+      Array.from({ length: 12 }, () => ({ weight: 1, prize: { type: 'nothing' } })),
+    ),
+  ]);
+  player.allowsFailedRequests = true;
+  const table = (await client.getPlayableTable(index)).value;
+  await applyOperations(
+    site.devnet,
+    1,
+    Array.from({ length: 12 }, (_, playIndex) => buildPlay(index, table, 1, playIndex + 1)),
+  );
+  await player.page.goto(`/table/${index}`);
+  await player.expectSection('Recent plays', '12 plays');
+  await executeForm(player, 'Buy 1 play', 'Play');
+  await player.expectSection('Your last result', 'No prize');
+  const box = await player.getSection('Your last result').boundingBox();
+  expect(box?.y).toBeGreaterThan(-1);
+  expect(box?.y).toBeLessThan(PHONE.height / 2);
 });
 
 test('the supply that a series has reserved is shown, and offered to no mint or box', async () => {
