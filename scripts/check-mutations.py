@@ -45,6 +45,16 @@ MUTATIONS = {
         let record = SafetyRecord::from_certificate(certificate, notarization);
         if is_prepare { self.safety.apply_record(record) } else { self.append_record(record) }""",
     ),
+    "no-shard-condition": (
+        "protocol/types/src/shards.rs",
+        "self.iter_shortfalls(vote, signer_counts).next().is_none()",
+        "true",
+    ),
+    "no-record-of-slices": (
+        "protocol/consensus/src/replica/verifying.rs",
+        "self.lanes.list_due_batches(&block.lane_batches, slices)",
+        "Some(Vec::new())",
+    ),
     "commit-without-notarization": (
         "protocol/consensus/src/context.rs",
         "VoteKind::Prepare(block_id) if self.permits_early_prepare(vote.view) =>",

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use dervanta_crypto::BlsSignature;
 use dervanta_overlay::{BanCause, Retry};
-use dervanta_types::{Bitmap, Conflict, Evidence, Vote, VoteKind};
+use dervanta_types::{Conflict, Evidence, Vote, VoteKind};
 
 use crate::environment::Environment;
 use crate::roles::VoteRoles;
-use crate::{Action, Grid, Message, ValidatorSet, backoff};
+use crate::row_sums::{RowReport, RowSums};
+use crate::{Action, HeightContext, Message, ValidatorSet, backoff};
 
 /// Fewer new votes are not worth a report before the aggregation interval ends.
 const MIN_EARLY_REPORT_COUNT: usize = 8;
@@ -22,11 +23,8 @@ struct Tally {
     unverified_votes: BTreeMap<usize, BlsSignature>,
     verification_deadline: Duration,
     first_report_deadline: Duration,
-    verified_columns: Bitmap,
-    verified_sum: Option<BlsSignature>,
-    /// Whether a collector would accept `verified_sum`. Valid votes under keys that cancel each
-    /// other add up to the identity, which is not a valid signature.
-    is_sum_valid: bool,
+    verified_sums: RowSums,
+    report: Option<RowReport>,
     retry: Retry,
 }
 
@@ -46,50 +44,6 @@ impl Tally {
             || (env.clock.has_reached(self.verification_deadline)
                 && (is_large || !is_primary || env.clock.has_reached(self.first_report_deadline)))
     }
-
-    /// Adds the unverified votes to the sum, with one pairing check unless one is invalid.
-    fn verify_votes(&mut self, env: &mut Environment, validators: &ValidatorSet, vote: &Vote) {
-        let keys = validators.get_keys();
-        let message = vote.compute_message(&env.chain_id);
-        let mut votes = std::mem::take(&mut self.unverified_votes);
-        let grid = Grid::new(validators.get_ids().len());
-        let Some(row) = votes.keys().next().map(|&position| grid.get_row(position)) else { return };
-        let add_votes = |votes: &BTreeMap<usize, BlsSignature>| {
-            let mut columns = self.verified_columns.clone();
-            votes.keys().for_each(|&position| _ = columns.insert(grid.get_column(position)));
-            let positions: Vec<_> = columns
-                .iter_positions()
-                .filter_map(|index| grid.get_position(row, index))
-                .collect();
-            let terms: Vec<_> = votes.values().copied().chain(self.verified_sum).collect();
-            let sum = keys.aggregate_votes(&terms);
-            (columns, sum, sum.is_some_and(|sum| keys.verify_votes(&positions, &message, &sum)))
-        };
-        let (mut columns, mut sum, mut is_valid) = add_votes(&votes);
-        if !is_valid {
-            let sums =
-                Vec::from_iter(votes.iter().map(|(&position, &held)| (vec![position], held)));
-            for index in validators.find_invalid_sums(&message, &sums) {
-                let position = sums[index].0[0];
-                env.ban_peer(validators.get_ids()[position], BanCause::InvalidVote(*vote));
-                votes.remove(&position);
-            }
-            (columns, sum, is_valid) = add_votes(&votes);
-        }
-        (self.verified_columns, self.verified_sum, self.is_sum_valid) = (columns, sum, is_valid);
-    }
-}
-
-/// Returns the columns and the sum of the valid ones among `signatures`, which are of one row.
-pub(crate) fn sum_row_votes(
-    env: &mut Environment,
-    validators: &ValidatorSet,
-    vote: &Vote,
-    signatures: BTreeMap<usize, BlsSignature>,
-) -> Option<(Bitmap, BlsSignature)> {
-    let mut tally = Tally { unverified_votes: signatures, ..Tally::default() };
-    tally.verify_votes(env, validators, vote);
-    Some((tally.verified_columns, tally.verified_sum.filter(|_| tally.is_sum_valid)?))
 }
 
 /// The votes that an aggregator holds for one height.
@@ -149,7 +103,7 @@ impl Aggregator {
     pub fn send_aggregates(
         &mut self,
         env: &mut Environment,
-        validators: &ValidatorSet,
+        HeightContext { validators, shards, .. }: &HeightContext,
         VoteRoles { aggregators, collectors, .. }: &VoteRoles,
         is_plausible: impl Fn(&Vote, usize) -> bool,
     ) {
@@ -160,19 +114,21 @@ impl Aggregator {
             }
             let has_grown = tally.is_verification_due(env, aggregators.is_primary(env.local_id));
             if has_grown {
-                tally.verify_votes(env, validators, vote);
+                let signatures = std::mem::take(&mut tally.unverified_votes);
+                tally.verified_sums.add_votes(env, (validators, shards), vote, signatures);
+                tally.report = tally.verified_sums.build_report(validators);
             }
             // Every former volunteer would otherwise dial each new volunteer collector.
-            let is_due = tally.is_sum_valid && (has_grown || aggregators.contains(env.local_id));
-            let Some(signature) = tally.verified_sum.filter(|_| is_due) else { continue };
+            let is_due = has_grown || aggregators.contains(env.local_id);
+            let Some(report) = tally.report.as_ref().filter(|_| is_due) else { continue };
             let attempt = backoff::poll_attempt(env, &mut tally.retry, period);
             let attempt = attempt.or(has_grown.then(|| tally.retry.get_attempt()));
             let recipients = collectors.list_due_ids(attempt);
             if !recipients.is_empty() {
-                let columns = tally.verified_columns.clone();
+                let RowReport { columns, signature, shard_signatures } = report.clone();
                 env.send_message(
                     &recipients,
-                    Message::RowAggregate { vote: *vote, columns, signature },
+                    Message::RowAggregate { vote: *vote, columns, signature, shard_signatures },
                 );
             }
         }

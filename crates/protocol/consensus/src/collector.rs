@@ -1,20 +1,20 @@
 //! The vote collector: adds one aggregate of each row, and the direct votes, into a certificate.
 //!
 //! The replica itself verifies only the total of the primaries' aggregates, until one such total has
-//! failed at the height. Every other check is part of a [`SearchJob`].
+//! failed at the height. Every other check is part of a [`SearchJob`], which selects an aggregate for
+//! each row and shard.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use dervanta_crypto::BlsSignature;
 use dervanta_overlay::BanCause;
 use dervanta_types::{Bitmap, Certificate, Height, ValidatorId, Vote};
 
 use crate::aggregate_search::{SearchJob, SearchResult};
 use crate::environment::Environment;
 use crate::roles::SenderClass;
+use crate::row_sums::RowReport;
 use crate::row_tally::{Row, RowAggregate, Tally, Total, verify_total};
-use crate::{Grid, ValidatorSet};
+use crate::{Grid, HeightContext};
 
 /// A correct aggregator reports a few votes in each of the two views that a collector follows.
 const MAX_VOTES_PER_AGGREGATOR: usize = 8;
@@ -23,6 +23,9 @@ const MAX_VOTES_PER_AGGREGATOR: usize = 8;
 #[derive(Default)]
 struct Session {
     tally: Tally,
+    /// The primaries' sums of whole rows, if `tally` has one for each shard. They normally suffice,
+    /// and have an eighth of the points to decompress.
+    row_totals: Option<Tally>,
     /// Whether an aggregate has arrived since the primaries' total was last tried.
     has_changed: bool,
     /// Whether `tally` may hold an aggregate that no job has checked.
@@ -52,11 +55,10 @@ impl Collector {
     pub fn add_aggregate(
         &mut self,
         env: &mut Environment,
-        validators: &ValidatorSet,
+        HeightContext { validators, shards, .. }: &HeightContext,
         (sender, class): (ValidatorId, SenderClass),
         (vote, is_waiting): (Vote, bool),
-        columns: &Bitmap,
-        signature: BlsSignature,
+        report @ RowReport { columns, signature, .. }: &RowReport,
     ) {
         let Some(position) = validators.get_position(sender) else { return };
         let grid = Grid::new(validators.get_ids().len());
@@ -64,6 +66,9 @@ impl Collector {
         if !columns.is_bounded_by(grid.iter_row(row).len()) || columns.count_positions() == 0 {
             return;
         }
+        let positions = columns.iter_positions().filter_map(|index| grid.get_position(row, index));
+        let positions = Vec::from_iter(positions);
+        let Some(sums) = report.split_by_shard(shards, &vote, &positions) else { return };
         let create_sender =
             || Sender { order_key: env.sampler.sample_below(u64::MAX), votes: Vec::new() };
         let Sender { order_key, votes } = self.senders.entry(sender).or_insert_with(create_sender);
@@ -73,20 +78,21 @@ impl Collector {
             }
             votes.push(vote);
         }
-        let aggregate = RowAggregate {
-            sender,
-            class: if env.was_banned(sender) { SenderClass::Offender } else { class },
-            order_key: *order_key,
-            row,
-            positions: (columns.iter_positions())
-                .filter_map(|column| grid.get_position(row, column))
-                .collect(),
-            signature,
-            is_direct_vote: is_waiting && columns.iter_positions().eq([grid.get_column(position)]),
-        };
+        let class = if env.was_banned(sender) { SenderClass::Offender } else { class };
+        let (order_key, is_direct_vote) = (*order_key, is_waiting && positions == [position]);
+        let create_aggregate =
+            |shard, sum| RowAggregate { sender, class, order_key, row, shard, sum, is_direct_vote };
         let session = self.sessions.entry(vote).or_default();
-        if session.tally.add_claim(aggregate) {
-            (session.has_changed, session.needs_search) = (true, true);
+        for (shard, sum) in sums {
+            if session.tally.add_claim(create_aggregate(shard, sum)) {
+                (session.has_changed, session.needs_search) = (true, true);
+            }
+        }
+        if shards.needs_majorities(&vote) {
+            let row_totals = session.row_totals.get_or_insert_default();
+            if class == SenderClass::Primary {
+                row_totals.add_claim(create_aggregate(0, (positions, *signature)));
+            }
         }
     }
 
@@ -104,7 +110,7 @@ impl Collector {
                 true => Vec::from_iter(tally.iter_checked()),
                 false => Vec::from_iter(tally.iter_rows().flat_map(Row::iter_claimed)),
             };
-            aggregates.iter().flat_map(|held| held.positions.iter().copied()).collect()
+            aggregates.iter().flat_map(|held| held.sum.0.iter().copied()).collect()
         };
         let sessions = self.sessions.iter().filter(|(vote, _)| is_match(vote));
         let signers = sessions.map(|(_, session)| list_signers(&session.tally));
@@ -115,18 +121,18 @@ impl Collector {
     pub fn poll_certificate(
         &mut self,
         env: &Environment,
-        validators: &ValidatorSet,
+        HeightContext { validators, shards, .. }: &HeightContext,
         is_due: impl Fn(&Vote) -> bool,
     ) -> Option<Certificate> {
         self.sessions.iter_mut().filter(|(vote, _)| is_due(vote)).find_map(|(&vote, session)| {
             if std::mem::take(&mut session.has_changed)
-                && session.tally.count_claimed_signers() >= validators.get_quorum()
+                && session.tally.claims_certificate(validators, shards, &vote)
                 && !self.has_total_failed
             {
-                let rows = session.tally.iter_rows();
+                let rows = session.row_totals.as_ref().unwrap_or(&session.tally).iter_rows();
                 let aggregates = rows.filter_map(|row| row.find_largest(SenderClass::Primary));
-                match verify_total(&env.chain_id, validators, vote, aggregates) {
-                    Total::BelowQuorum => {}
+                match verify_total(&env.chain_id, (validators, shards), vote, aggregates) {
+                    Total::Insufficient => {}
                     Total::Invalid => self.has_total_failed = true,
                     Total::Valid(certificate) => return Some(certificate),
                 }
@@ -135,20 +141,23 @@ impl Collector {
         })
     }
 
-    /// Returns a job for a vote whose aggregates claim `get_min_signer_count` of it, unless a job is
-    /// running. The votes that satisfy `is_plausible` take turns, and precede all others.
+    /// Returns a job for a vote that satisfies `is_due` and whose aggregates claim a certificate, or
+    /// for any vote if it `checks_all`, unless a job is running. The votes that satisfy `is_plausible`
+    /// take turns, and precede all others.
     pub fn start_search(
         &mut self,
         env: &Environment,
-        validators: &Arc<ValidatorSet>,
-        get_min_signer_count: impl Fn(&Vote) -> usize,
+        HeightContext { validators, shards, .. }: &HeightContext,
+        checks_all: bool,
+        is_due: impl Fn(&Vote) -> bool,
         is_plausible: impl Fn(&Vote) -> bool,
     ) -> Option<SearchJob> {
         let sessions = self.sessions.iter_mut().filter(|(vote, session)| {
             !self.is_searching
                 && session.needs_search
                 && session.certificate.is_none()
-                && session.tally.count_claimed_signers() >= get_min_signer_count(vote)
+                && (checks_all
+                    || (is_due(vote) && session.tally.claims_certificate(validators, shards, vote)))
         });
         let (&vote, session) =
             sessions.min_by_key(|(vote, session)| (!is_plausible(vote), session.job_count))?;
@@ -159,9 +168,10 @@ impl Collector {
         Some(SearchJob {
             chain_id: env.chain_id,
             validators: validators.clone(),
+            shards: shards.clone(),
             vote,
             tally: session.tally.clone(),
-            min_signer_count: get_min_signer_count(&vote),
+            checks_all,
         })
     }
 

@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dervanta_crypto::bisection::find_invalid_items;
 use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::merkle::{MerkleRoot, MerkleTree};
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
@@ -24,6 +23,9 @@ pub trait ValidatorSigner: Send {
     fn sign_identity(&self, namespace: &[u8], payload: &[u8]) -> Ed25519Signature;
 }
 
+/// The ascending positions of some voters, and the sum of their signatures.
+pub type VoteSum = (Vec<usize>, BlsSignature);
+
 /// The public keys of a validator set, by position.
 pub trait ValidatorKeys: Send + Sync {
     /// Verifies a signature of the identity key at `position`.
@@ -40,6 +42,9 @@ pub trait ValidatorKeys: Send + Sync {
 
     /// Verifies a sum of vote signatures. `positions` ascend.
     fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool;
+
+    /// Performs [`Self::verify_votes`] on each of `sums`, for little more than the cost of one.
+    fn verify_each_sum(&self, sums: &[VoteSum], message: &Hash) -> bool;
 
     /// Performs [`Self::verify_votes`] and verifies `other`, for less than the cost of both.
     fn verify_votes_with(
@@ -122,46 +127,58 @@ impl ValidatorSet {
         compute_quorum(self.ids.len())
     }
 
-    /// Returns the indices of the invalid ones among `sums`, which have disjoint positions. The
-    /// others have a valid total, although the errors of two may cancel in it.
-    pub(crate) fn find_invalid_sums(
+    /// Verifies the total of `sums`, which have disjoint positions. The errors of two may cancel.
+    pub(crate) fn verify_total<'a>(
         &self,
         message: &Hash,
-        sums: &[(Vec<usize>, BlsSignature)],
-    ) -> Vec<usize> {
-        find_invalid_items(sums, |run| {
-            let mut positions = Vec::from_iter(run.iter().flat_map(|sum| sum.0.iter().copied()));
-            positions.sort_unstable();
-            let total = self.keys.aggregate_votes(&Vec::from_iter(run.iter().map(|sum| sum.1)));
-            total.is_some_and(|total| self.keys.verify_votes(&positions, message, &total))
-        })
+        sums: impl Iterator<Item = &'a VoteSum> + Clone,
+    ) -> bool {
+        let mut positions = Vec::from_iter(sums.clone().flat_map(|sum| sum.0.iter().copied()));
+        positions.sort_unstable();
+        let total = self.keys.aggregate_votes(&Vec::from_iter(sums.map(|sum| sum.1)));
+        total.is_some_and(|total| self.keys.verify_votes(&positions, message, &total))
     }
 
-    /// Returns whether a quorum of this set signed `certificate`.
+    /// Returns whether a quorum of this set signed the commit or skip `certificate`.
     pub fn verify_certificate(&self, chain_id: &ChainId, certificate: &Certificate) -> bool {
-        let Certificate { vote, signers, signature } = certificate;
-        self.list_quorum_positions(signers).is_some_and(|positions| {
-            self.keys.verify_votes(&positions, &vote.compute_message(chain_id), signature)
-        })
+        self.verify_certificate_with(chain_id, None, certificate, None)
     }
 
-    /// Returns whether a quorum of this set signed `certificate`, and `other` is valid.
+    /// Returns whether `certificate` is valid, and `other` too. A prepare certificate needs the
+    /// `shards` of its height.
     pub(crate) fn verify_certificate_with(
         &self,
         chain_id: &ChainId,
+        shards: Option<&Shards>,
         Certificate { vote, signers, signature }: &Certificate,
-        other: &GroupSignature<'_>,
+        other: Option<&GroupSignature<'_>>,
     ) -> bool {
-        let message = vote.compute_message(chain_id);
-        self.list_quorum_positions(signers).is_some_and(|positions| {
-            self.keys.verify_votes_with(&positions, &message, signature, other)
-        })
+        if !self.are_signers_sufficient(shards, vote, signers) {
+            return false;
+        }
+        let (positions, message) =
+            (Vec::from_iter(signers.iter_positions()), vote.compute_message(chain_id));
+        match other {
+            Some(other) => self.keys.verify_votes_with(&positions, &message, signature, other),
+            None => self.keys.verify_votes(&positions, &message, signature),
+        }
     }
 
-    /// Returns the positions of `signers`, if they are a quorum of this set.
-    fn list_quorum_positions(&self, signers: &Bitmap) -> Option<Vec<usize>> {
-        (signers.is_bounded_by(self.ids.len()) && signers.count_positions() >= self.get_quorum())
-            .then(|| signers.iter_positions().collect())
+    /// Returns whether `signers` make a certificate of `vote`: they are a quorum, and have the
+    /// majority of each shard that the vote needs. Every certificate passes this one rule.
+    pub fn are_signers_sufficient(
+        &self,
+        shards: Option<&Shards>,
+        vote: &Vote,
+        signers: &Bitmap,
+    ) -> bool {
+        let has_majorities = |shards: &Shards| {
+            !shards.needs_majorities(vote)
+                || shards.has_majorities(vote, shards.count_signers(signers.iter_positions()))
+        };
+        signers.is_bounded_by(self.ids.len())
+            && signers.count_positions() >= self.get_quorum()
+            && shards.map_or(!matches!(vote.kind, VoteKind::Prepare(_)), has_majorities)
     }
 }
 

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use dervanta_crypto::{BlsSignature, Hash};
-use dervanta_lanes::{LaneEvent, LaneRequest};
+use dervanta_lanes::{BatchVerdict, LaneEvent, LaneRequest};
 use dervanta_overlay::BanCause;
 use dervanta_transfer::BlockRequest;
 use dervanta_types::{
-    Batch, BatchReference, Block, ChainId, Evidence, FinalBlock, Height, StateCertificate,
-    ValidatorId,
+    Batch, BatchReference, Block, ChainId, Evidence, FinalBlock, Height, LaneBatch, SliceSet,
+    StateCertificate, ValidatorId,
 };
 
 use crate::{
@@ -26,6 +26,16 @@ pub struct ReplicaConfig {
     pub signer: Box<dyn ValidatorSigner>,
     /// Source of random choices. It must be new at each start: the restart fence derives from it.
     pub seed: Hash,
+}
+
+/// Lane batches of which the replica needs further slices than the data path has verified.
+pub struct SliceRequest {
+    /// Height in progress.
+    pub height: Height,
+    /// The batches.
+    pub batches: Vec<Arc<LaneBatch>>,
+    /// The slices to verify in each.
+    pub slices: SliceSet,
 }
 
 /// An event that the host reports.
@@ -56,6 +66,8 @@ pub enum Input {
         /// Whether every entry is well formed and signed.
         is_valid: bool,
     },
+    /// Answers [`Action::VerifySlices`], with one verdict for each batch.
+    SlicesVerified(SliceRequest, Vec<BatchVerdict>),
     /// Answers [`Action::CombineShares`].
     SharesCombined(CombineResult),
     /// Answers [`Action::SearchAggregates`].
@@ -109,6 +121,9 @@ pub enum Action {
         /// The batch.
         batch: Arc<Batch>,
     },
+    /// Verifies lane batches against the newest state, as for the data path. At most one such
+    /// verification is in progress.
+    VerifySlices(SliceRequest),
     /// Passes a request to the data path.
     Lane(LaneRequest),
     /// Runs [`CombineJob::combine_shares`], which takes milliseconds to a second.

@@ -1,5 +1,5 @@
-//! The verified lane batches that are not final: what a proposer names, what a member expects of a
-//! proposal, and the bodies of the proposals that others make.
+//! The lane batches that are not final, with the slices that the node has verified of each: what a
+//! proposer names, what a member expects of a proposal, and the bodies of others' proposals.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,15 +7,31 @@ use std::time::Duration;
 
 use dervanta_types::{
     Height, LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, MAX_BATCH_BYTES,
-    MAX_LANE_BATCH_COUNT, MAX_STANDBY_SEGMENT_COUNT, Term, TermId,
+    MAX_LANE_BATCH_COUNT, MAX_STANDBY_SEGMENT_COUNT, SliceSet, Term, TermId,
 };
 
 use crate::HeightContext;
+use crate::caution::Caution;
 
 struct HeldBatch {
     id: LaneBatchId,
     batch: Arc<LaneBatch>,
+    /// When the batch was added, or when a fraud proof last stopped to hold for its term.
     verification_time: Duration,
+    /// What this process has verified. The safety log restores none.
+    verified_slices: SliceSet,
+    /// Whether a further slice has failed its verification at this height.
+    is_invalid: bool,
+}
+
+/// A batch, and the slices of it that the node has yet to verify.
+pub(crate) type DueBatch = (Arc<LaneBatch>, SliceSet);
+
+impl HeldBatch {
+    fn find_due_slices(&self, slices: SliceSet) -> Option<DueBatch> {
+        let missing_slices = slices.subtract_slices(self.verified_slices);
+        (missing_slices != SliceSet::NONE).then(|| (self.batch.clone(), missing_slices))
+    }
 }
 
 /// Free space in a block, or in one term's share of it.
@@ -71,6 +87,7 @@ pub(crate) struct LaneStore {
     /// The standby terms that the node knows from a proposal, and that no final block has named.
     /// They may have no ticket, so a correct proposer may be unable to get their batches.
     fetched_terms: BTreeSet<TermId>,
+    pub caution: Caution,
 }
 
 impl LaneStore {
@@ -88,6 +105,8 @@ impl LaneStore {
             None => term_id.start_height >= height,
         };
         self.batches.retain(|&(term_id, sequence), _| is_pending(term_id, sequence));
+        self.batches.values_mut().flatten().for_each(|held| held.is_invalid = false);
+        self.caution.start_height(height, context.shards.count_shards() > 1);
         self.equivocated_terms.retain(|&term_id| is_pending(term_id, u32::MAX));
         self.fetched_terms.retain(|&term_id| {
             is_pending(term_id, u32::MAX) && schedule.get_term(term_id).is_none()
@@ -97,18 +116,79 @@ impl LaneStore {
         }
     }
 
+    /// Holds `batch`, and records that its `slices` are valid.
     pub fn add_batch(
         &mut self,
         context: &HeightContext,
-        id: LaneBatchId,
-        batch: Arc<LaneBatch>,
+        (id, batch): (LaneBatchId, Arc<LaneBatch>),
+        slices: SliceSet,
         now: Duration,
     ) {
         self.add_standby_term(context, batch.header.term);
         let branches = self.batches.entry((batch.header.term, batch.header.sequence)).or_default();
-        if branches.iter().all(|held| held.id != id) {
-            branches.push(HeldBatch { id, batch, verification_time: now });
+        match branches.iter_mut().find(|held| held.id == id) {
+            Some(held) => held.verified_slices = held.verified_slices | slices,
+            None => branches.push(HeldBatch {
+                id,
+                batch,
+                verification_time: now,
+                verified_slices: slices,
+                is_invalid: false,
+            }),
         }
+    }
+
+    /// Records the verdict on further `slices` of a batch, if that is still held.
+    pub fn record_verdict(&mut self, header: &LaneBatchHeader, slices: SliceSet, is_valid: bool) {
+        let branches = self.batches.get_mut(&(header.term, header.sequence)).into_iter().flatten();
+        for held in branches.filter(|held| held.batch.header == *header) {
+            match is_valid {
+                true => held.verified_slices = held.verified_slices | slices,
+                false => held.is_invalid = true,
+            }
+        }
+    }
+
+    /// Returns what remains to verify of `slices` in `batches`, or `None` if one of them is invalid.
+    pub fn list_due_batches(
+        &self,
+        batches: &[Arc<LaneBatch>],
+        slices: SliceSet,
+    ) -> Option<Vec<DueBatch>> {
+        let mut due_batches = Vec::new();
+        for batch in batches {
+            let held = self.find_held_batch(&batch.header).filter(|held| !held.is_invalid)?;
+            due_batches.extend(held.find_due_slices(slices));
+        }
+        Some(due_batches)
+    }
+
+    /// Returns the batches that a cautious proposer has yet to verify. Those that it can name anyway
+    /// come last, since they arrived by `trusted_time` and have had their time for a fraud proof.
+    pub fn list_cautious_batches(&self, trusted_time: Duration) -> Vec<DueBatch> {
+        let terms = self.iter_nameable_terms().filter(|term| self.caution.is_cautious(term.id));
+        let mut batches = Vec::from_iter(terms.flat_map(|term| self.iter_valid_chain(term)));
+        batches.sort_by_key(|held| self.is_trusted(held, trusted_time));
+        batches.into_iter().filter_map(|held| held.find_due_slices(SliceSet::ALL)).collect()
+    }
+
+    /// Applies [`LaneEvent::FraudProven`](dervanta_lanes::LaneEvent::FraudProven). The shards verify
+    /// nothing behind a proof, so the term's batches count as new when it stops to hold.
+    pub fn set_fraud(&mut self, term: TermId, sequence: Option<u32>, now: Duration) {
+        self.caution.set_fraud(term, sequence);
+        let batches = self.batches.range_mut((term, 0)..=(term, u32::MAX)).flat_map(|held| held.1);
+        batches.for_each(|held| held.verification_time = now);
+    }
+
+    /// Returns whether a proposer may name a batch of which it has verified only some slices. The
+    /// shards may not know a fetched term, and they relay only one proof of a term.
+    fn is_trusted(&self, held: &HeldBatch, trusted_time: Duration) -> bool {
+        let term = held.batch.header.term;
+        !self.caution.is_cautious(term)
+            || held.verified_slices == SliceSet::ALL
+            || (held.verification_time <= trusted_time
+                && !self.fetched_terms.contains(&term)
+                && self.caution.get_fraud_sequence(term).is_none())
     }
 
     fn add_standby_term(&mut self, context: &HeightContext, id: TermId) {
@@ -122,8 +202,12 @@ impl LaneStore {
     }
 
     pub fn find_batch(&self, header: &LaneBatchHeader) -> Option<&Arc<LaneBatch>> {
+        self.find_held_batch(header).map(|held| &held.batch)
+    }
+
+    fn find_held_batch(&self, header: &LaneBatchHeader) -> Option<&HeldBatch> {
         let branches = self.batches.get(&(header.term, header.sequence))?;
-        branches.iter().map(|held| &held.batch).find(|batch| batch.header == *header)
+        branches.iter().find(|held| held.batch.header == *header)
     }
 
     /// Records that the data path now accepts the batches of the terms of `segments`.
@@ -136,19 +220,26 @@ impl LaneStore {
         self.equivocated_terms.insert(term);
     }
 
-    /// Returns the segments of a proposal whose own batch has `own_batch_weight`.
+    /// Returns the segments of a proposal whose own batch has `own_batch_weight`. `trusted_time` is
+    /// that of [`Self::list_cautious_batches`].
     ///
     /// Each term first gets its share, the scheduled ones before the standby ones.
     /// What is left goes batch by batch to the smallest segment.
     /// A term that has equivocated gets nothing, since members may have no room for another branch.
-    pub fn select_segments(&self, own_batch_weight: u32) -> Vec<LaneSegment> {
+    pub fn select_segments(
+        &self,
+        own_batch_weight: u32,
+        trusted_time: Duration,
+    ) -> Vec<LaneSegment> {
         let mut queue = Vec::new();
         let terms = self.terms.iter().enumerate();
         for (index, term) in terms.filter(|(_, term)| !self.equivocated_terms.contains(&term.id)) {
             let (share_count, mut offset_bytes) = (self.iter_share(term).count(), 0);
             // The rotation matters only if a share is smaller than one batch.
             let turn = (index as u64 + self.height.0) % self.terms.len() as u64;
-            for (batch_index, held) in self.iter_chain(term).enumerate() {
+            let chain = self.iter_valid_chain(term);
+            let chain = chain.take_while(|held| self.is_trusted(held, trusted_time));
+            for (batch_index, held) in chain.enumerate() {
                 let class =
                     if batch_index < share_count { u8::from(term.id.is_standby()) } else { 2 };
                 queue.push(((class, offset_bytes, turn), index, held));
@@ -176,15 +267,22 @@ impl LaneStore {
         segments
     }
 
-    /// Lists what was verified before `cutoff_time`, up to each term's share.
-    pub fn build_inclusion_list(&self, cutoff_time: Duration) -> InclusionList {
-        let is_due = |held: &&HeldBatch| held.verification_time < cutoff_time;
-        let terms = self.terms.iter().filter(|term| {
-            !self.equivocated_terms.contains(&term.id) && !self.fetched_terms.contains(&term.id)
+    /// Lists what was verified before `cutoff_time`, up to each term's share. A proposer that is
+    /// cautious toward a term gets `caution_delay` more.
+    pub fn build_inclusion_list(
+        &self,
+        cutoff_time: Duration,
+        caution_delay: Duration,
+    ) -> InclusionList {
+        let terms = self.iter_nameable_terms().filter(|term| {
+            !self.fetched_terms.contains(&term.id)
+                && self.caution.get_fraud_sequence(term.id).is_none()
         });
-        let mut counts = Vec::from_iter(
-            terms.map(|term| (term.id, self.iter_share(term).take_while(is_due).count())),
-        );
+        let mut counts = Vec::from_iter(terms.map(|term| {
+            let delay = caution_delay * u32::from(self.caution.is_cautious(term.id));
+            let is_due = |held: &&HeldBatch| held.verification_time + delay < cutoff_time;
+            (term.id, self.iter_share(term).take_while(is_due).count())
+        }));
         // A standby term has no reserved space, and the proposer may hold more than this node.
         if self.terms.last().is_some_and(|term| term.id.is_standby()) && self.is_half_full() {
             counts.retain(|(term_id, _)| !term_id.is_standby());
@@ -216,6 +314,17 @@ impl LaneStore {
             && weight == u64::from(segment.weight)
             && batches.iter().all(|batch| batch.header.check_height < self.height);
         is_valid.then_some(batches)
+    }
+
+    fn iter_nameable_terms(&self) -> impl Iterator<Item = &Term> {
+        self.terms.iter().filter(|term| !self.equivocated_terms.contains(&term.id))
+    }
+
+    /// Returns the chain of `term` up to its first batch that is known to be invalid.
+    fn iter_valid_chain(&self, term: &Term) -> impl Iterator<Item = &HeldBatch> {
+        let end_sequence = self.caution.get_fraud_sequence(term.id).unwrap_or(u32::MAX);
+        (self.iter_chain(term))
+            .take_while(move |held| !held.is_invalid && held.batch.header.sequence < end_sequence)
     }
 
     /// Returns the batches that extend the final part of `term`, on the branch that arrived first.

@@ -12,6 +12,7 @@ mod aggregate_search;
 mod aggregator;
 mod backoff;
 mod catch_up;
+mod caution;
 mod certifier;
 mod collector;
 mod context;
@@ -29,6 +30,7 @@ mod ranks;
 mod replica;
 mod response_budget;
 mod roles;
+mod row_sums;
 mod row_tally;
 mod safety;
 mod sample_votes;
@@ -47,10 +49,10 @@ pub use dervanta_overlay::{FIRST_GUEST_ID, Grid, Now, UNREGISTERED_ID, is_guest}
 pub use aggregate_search::{SearchJob, SearchResult};
 pub use context::{
     GroupKeys, GroupSignature, HeightContext, ParentBlock, SigningGroup, ValidatorKeys,
-    ValidatorSet, ValidatorSigner,
+    ValidatorSet, ValidatorSigner, VoteSum,
 };
 pub use finality::{Finality, Justification};
-pub use interface::{Action, Input, ReplicaConfig};
+pub use interface::{Action, Input, ReplicaConfig, SliceRequest};
 pub use message::{
     Artifact, CollectorOffer, HeightProof, Message, Notarization, Proposal, Route, Status, Subject,
 };

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use dervanta_crypto::{BlsSignature, Ed25519Signature};
 use dervanta_transfer::{BlockPiece, BlockRequest};
-use dervanta_types::encoding::Versioned;
+use dervanta_types::encoding::{Versioned, deserialize_bounded_list};
 use dervanta_types::{
-    Batch, BatchReference, Bitmap, BlockId, Certificate, Header, Height, StateCertificate,
-    ValidatorId, View, Vote,
+    Batch, BatchReference, Bitmap, BlockId, Certificate, Header, Height, MAX_SHARD_COUNT,
+    StateCertificate, ValidatorId, View, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -169,6 +169,10 @@ pub enum Message {
         columns: Bitmap,
         /// Sum of their signatures.
         signature: BlsSignature,
+        /// If the certificate needs the shards' majorities and the signers are of several shards, the
+        /// sum of each of those, ascending by shard.
+        #[serde(deserialize_with = "deserialize_bounded_list::<MAX_SHARD_COUNT, _, _>")]
+        shard_signatures: Vec<BlsSignature>,
     },
     /// The sender's position.
     Status(Status),

@@ -1,14 +1,15 @@
 //! The row aggregates of one vote, and the order in which they are verified.
+//!
+//! If the certificate needs the shards' majorities, each shard's part of a row counts as a row.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use dervanta_crypto::BlsSignature;
-use dervanta_types::{Certificate, ChainId, ValidatorId, Vote};
+use dervanta_types::{Certificate, ChainId, MAX_SHARD_COUNT, Shards, ValidatorId, Vote};
 
-use crate::ValidatorSet;
 use crate::roles::SenderClass;
+use crate::{ValidatorSet, VoteSum};
 
 #[derive(Debug)]
 pub(crate) struct RowAggregate {
@@ -17,9 +18,8 @@ pub(crate) struct RowAggregate {
     /// Orders the senders of one class. It is random and secret.
     pub order_key: u64,
     pub row: usize,
-    /// Ascending positions of the signers.
-    pub positions: Vec<usize>,
-    pub signature: BlsSignature,
+    pub shard: usize,
+    pub sum: VoteSum,
     /// Whether it is only the sender's own vote, which counts beside another aggregate of the row.
     pub is_direct_vote: bool,
 }
@@ -53,13 +53,13 @@ pub(crate) struct Row {
 
 impl Row {
     pub fn count_checked_signers(&self) -> usize {
-        self.iter_checked().map(|held| held.positions.len()).sum()
+        self.iter_checked().map(|held| held.sum.0.len()).sum()
     }
 
     /// Returns the largest aggregate whose sender has at least the priority of `last_class`.
     pub fn find_largest(&self, last_class: SenderClass) -> Option<&Arc<RowAggregate>> {
         let aggregates = self.iter_claims().map(|claim| &claim.aggregate);
-        aggregates.filter(|held| held.class <= last_class).max_by_key(|held| held.positions.len())
+        aggregates.filter(|held| held.class <= last_class).max_by_key(|held| held.sum.0.len())
     }
 
     /// Returns the aggregates with the most signers together, valid or not. They are disjoint.
@@ -96,7 +96,7 @@ impl Row {
     }
 
     fn iter_votes_outside(&self, claim: Option<&Claim>) -> impl Iterator<Item = &DirectVote> {
-        let positions = claim.map_or(&[][..], |claim| &claim.aggregate.positions);
+        let positions = claim.map_or(&[][..], |claim| &claim.aggregate.sum.0);
         let votes = self.direct_votes.iter();
         votes.filter(|(position, _)| positions.binary_search(position).is_err()).map(|held| held.1)
     }
@@ -104,7 +104,7 @@ impl Row {
     /// Returns the claims that have `position` among their signers.
     fn iter_claims_with(&mut self, position: usize) -> impl Iterator<Item = &mut Claim> {
         let claims = self.claims.values_mut().chain(&mut self.checked);
-        claims.filter(move |claim| claim.aggregate.positions.binary_search(&position).is_ok())
+        claims.filter(move |claim| claim.aggregate.sum.0.binary_search(&position).is_ok())
     }
 
     fn count_claimed_signers(&self) -> usize {
@@ -113,9 +113,9 @@ impl Row {
     }
 
     fn create_claim(&self, aggregate: Arc<RowAggregate>) -> Claim {
-        let is_signer = |position: &&usize| aggregate.positions.binary_search(position).is_ok();
+        let is_signer = |position: &&usize| aggregate.sum.0.binary_search(position).is_ok();
         let direct_count = self.direct_votes.keys().filter(is_signer).count();
-        Claim { indirect_count: aggregate.positions.len() - direct_count, aggregate }
+        Claim { indirect_count: aggregate.sum.0.len() - direct_count, aggregate }
     }
 
     fn remove_senders(&mut self, is_faulty: impl Fn(ValidatorId) -> bool) {
@@ -130,53 +130,69 @@ impl Row {
 
 #[derive(Clone, Default)]
 pub(crate) struct Tally {
-    rows: BTreeMap<usize, Row>,
-    /// The signers of [`Row::iter_claimed`] in all rows, so that a poll below the quorum visits none.
-    claimed_signer_count: usize,
+    /// By row and shard.
+    rows: BTreeMap<(usize, usize), Row>,
+    /// Each shard's signers of [`Row::iter_claimed`], so that a poll below the quorum visits no row.
+    claimed_signer_counts: [usize; MAX_SHARD_COUNT],
 }
 
 impl Tally {
     /// Holds `aggregate` and returns `true`, unless its sender has sent one of its kind that is as large.
     pub fn add_claim(&mut self, aggregate: RowAggregate) -> bool {
-        let (row, size) = (self.rows.entry(aggregate.row).or_default(), aggregate.positions.len());
+        let (shard, size) = (aggregate.shard, aggregate.sum.0.len());
+        let row = self.rows.entry((aggregate.row, shard)).or_default();
         let is_known = match aggregate.is_direct_vote {
-            true => row.direct_votes.contains_key(&aggregate.positions[0]),
+            true => row.direct_votes.contains_key(&aggregate.sum.0[0]),
             false => (row.claims.get(&aggregate.sender))
-                .is_some_and(|claim| claim.aggregate.positions.len() >= size),
+                .is_some_and(|claim| claim.aggregate.sum.0.len() >= size),
         };
         if is_known {
             return false;
         }
         let (old_count, aggregate) = (row.count_claimed_signers(), Arc::new(aggregate));
         if aggregate.is_direct_vote {
-            let position = aggregate.positions[0];
+            let position = aggregate.sum.0[0];
             row.direct_votes.insert(position, DirectVote { aggregate, is_checked: false });
             row.iter_claims_with(position).for_each(|claim| claim.indirect_count -= 1);
         } else {
             row.claims.insert(aggregate.sender, row.create_claim(aggregate));
         }
-        self.claimed_signer_count =
-            self.claimed_signer_count - old_count + row.count_claimed_signers();
+        let count = &mut self.claimed_signer_counts[shard];
+        *count = *count - old_count + row.count_claimed_signers();
         true
     }
 
     pub fn record_passed_check(&mut self, aggregate: Arc<RowAggregate>) {
-        let row = self.rows.entry(aggregate.row).or_default();
+        let row = self.rows.entry((aggregate.row, aggregate.shard)).or_default();
         if !aggregate.is_direct_vote {
             row.checked = Some(row.create_claim(aggregate));
-        } else if let Some(vote) = row.direct_votes.get_mut(&aggregate.positions[0]) {
+        } else if let Some(vote) = row.direct_votes.get_mut(&aggregate.sum.0[0]) {
             vote.is_checked = true;
         }
     }
 
     /// Removes the aggregates of the senders that satisfy `is_faulty`.
     pub fn remove_senders(&mut self, is_faulty: impl Fn(ValidatorId) -> bool) {
-        self.rows.values_mut().for_each(|row| row.remove_senders(&is_faulty));
-        self.claimed_signer_count = self.iter_rows().map(Row::count_claimed_signers).sum();
+        self.claimed_signer_counts = [0; MAX_SHARD_COUNT];
+        for (&(_, shard), row) in &mut self.rows {
+            row.remove_senders(&is_faulty);
+            self.claimed_signer_counts[shard] += row.count_claimed_signers();
+        }
     }
 
     pub fn count_claimed_signers(&self) -> usize {
-        self.claimed_signer_count
+        self.claimed_signer_counts.iter().sum()
+    }
+
+    /// Returns whether the aggregates would make a certificate of `vote` if all were valid.
+    pub fn claims_certificate(
+        &self,
+        validators: &ValidatorSet,
+        shards: &Shards,
+        vote: &Vote,
+    ) -> bool {
+        self.count_claimed_signers() >= validators.get_quorum()
+            && shards.has_majorities(vote, self.claimed_signer_counts)
     }
 
     pub fn iter_rows(&self) -> impl Iterator<Item = &Row> {
@@ -190,26 +206,25 @@ impl Tally {
 
 /// The result of adding disjoint aggregates.
 pub(crate) enum Total {
-    BelowQuorum,
+    Insufficient,
     Invalid,
     Valid(Certificate),
 }
 
-/// Adds `aggregates`, and verifies their total once if it has a quorum.
+/// Adds `aggregates`, and verifies their total once if it has enough signers.
 pub(crate) fn verify_total<'a>(
     chain_id: &ChainId,
-    validators: &ValidatorSet,
+    (validators, shards): (&ValidatorSet, &Shards),
     vote: Vote,
     aggregates: impl Iterator<Item = &'a Arc<RowAggregate>>,
 ) -> Total {
-    let aggregates = Vec::from_iter(aggregates);
-    if aggregates.iter().map(|held| held.positions.len()).sum::<usize>() < validators.get_quorum() {
-        return Total::BelowQuorum;
+    let sums = Vec::from_iter(aggregates.map(|held| &held.sum));
+    let signers = sums.iter().flat_map(|sum| sum.0.iter().copied()).collect();
+    if !validators.are_signers_sufficient(Some(shards), &vote, &signers) {
+        return Total::Insufficient;
     }
-    let signers = aggregates.iter().flat_map(|held| held.positions.iter().copied()).collect();
-    let signatures = Vec::from_iter(aggregates.iter().map(|held| held.signature));
-    (validators.get_keys().aggregate_votes(&signatures))
+    (validators.get_keys().aggregate_votes(&Vec::from_iter(sums.iter().map(|sum| sum.1))))
         .map(|signature| Certificate { vote, signers, signature })
-        .filter(|certificate| validators.verify_certificate(chain_id, certificate))
+        .filter(|held| validators.verify_certificate_with(chain_id, Some(shards), held, None))
         .map_or(Total::Invalid, Total::Valid)
 }

@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_crypto::BlsSignature;
-use dervanta_types::{Bitmap, ChainId, ValidatorId, Vote};
+use dervanta_types::{Bitmap, ChainId, Shards, ValidatorId, Vote};
 
-use crate::aggregator::sum_row_votes;
 use crate::environment::Environment;
 use crate::roles::{AGGREGATOR_COUNT, EpochSeed, list_row_ids};
+use crate::row_sums::{RowReport, RowSums};
 use crate::{Grid, HeightContext, ValidatorSet};
 
 /// The validators that keep the commit votes of one row at one height.
@@ -132,9 +132,12 @@ impl HeightVotes {
             }
         }
         for (row, signatures) in rows {
-            if self.select_aggregators(row).contains(env.local_id)
-                && let Some((columns, signature)) =
-                    sum_row_votes(env, &self.validators, &decision, signatures)
+            if !self.select_aggregators(row).contains(env.local_id) {
+                continue;
+            }
+            let mut sums = RowSums::default();
+            sums.add_votes(env, (&self.validators, &Shards::default()), &decision, signatures);
+            if let Some(RowReport { columns, signature, .. }) = sums.build_report(&self.validators)
             {
                 self.sums.push(RowSum { row: row as u32, columns, signature });
             }

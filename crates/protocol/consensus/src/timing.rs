@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use dervanta_types::{Parameters, View};
 
+use crate::caution::CAUTION_DELAY_COUNT;
 use crate::ranks::{PUBLIC_RANK_COUNT, RANK_COUNT};
 
 const RECOVERY_VIEW_PERIOD: u32 = 4;
@@ -167,11 +168,21 @@ impl ViewSchedule {
         self.get_proposal_time(rank) + self.hold_duration
     }
 
+    /// Returns the age from which a cautious proposer names a batch that it has not verified.
+    pub(crate) fn get_caution_delay(&self) -> Duration {
+        CAUTION_DELAY_COUNT * self.rank_delay
+    }
+
+    /// Lets the view timer expire by `time`.
+    pub(crate) fn expire_timer(&mut self, time: Duration) {
+        self.skip_deadline = self.skip_deadline.min(time);
+    }
+
     /// Shortens the view timer, because the prepare votes may be split between two blocks. With
     /// one notarization they are usually not, so they get the time to form a certificate.
     pub(crate) fn shorten_timer(&mut self, now: Duration, notarization_count: usize) {
         let delay = if notarization_count > 1 { Duration::ZERO } else { self.rank_delay };
-        self.skip_deadline = self.skip_deadline.min(now + delay);
+        self.expire_timer(now + delay);
     }
 }
 

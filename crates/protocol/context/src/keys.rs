@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dervanta_consensus::{GroupKeys, GroupSignature, ValidatorKeys, ValidatorSigner};
+use dervanta_consensus::{GroupKeys, GroupSignature, ValidatorKeys, ValidatorSigner, VoteSum};
 use dervanta_crypto::bls::{self, KeySet, VerifyingKey, VoteScheme};
 use dervanta_crypto::threshold::{find_invalid_shares, recover_signature};
 use dervanta_crypto::{BlsSignature, Ed25519PublicKey, Ed25519Signature, Hash, ed25519};
@@ -61,6 +61,10 @@ impl ValidatorKeys for BlsValidatorKeys {
 
     fn verify_votes(&self, positions: &[usize], message: &Hash, signature: &BlsSignature) -> bool {
         self.vote_keys.verify_aggregate(self.vote_scheme, positions, &message.0, signature)
+    }
+
+    fn verify_each_sum(&self, sums: &[VoteSum], message: &Hash) -> bool {
+        self.vote_keys.verify_aggregates(self.vote_scheme, sums, &message.0)
     }
 
     fn verify_votes_with(

@@ -10,6 +10,7 @@ use dervanta_state::State;
 use dervanta_types::{Entry, Height, ProtocolVersion, ValidatorId};
 
 use crate::overlay::find_local_id;
+use crate::shard_cache::ShardCache;
 
 struct IdentityKeys {
     identity: Arc<Identity>,
@@ -58,12 +59,14 @@ pub struct TipBuilder {
     topology: Arc<Topology>,
     /// The [`Membership::compute_routing_hash`] of the state that `topology` was last compared with.
     routing_hash: Option<Hash>,
+    shards: ShardCache,
 }
 
 impl TipBuilder {
     /// Returns a builder for the node of `identity`.
     pub fn new(identity: Arc<Identity>) -> Self {
-        Self { identity, topology: Arc::new(Topology::new(Vec::new())), routing_hash: None }
+        let topology = Arc::new(Topology::new(Vec::new()));
+        Self { identity, topology, routing_hash: None, shards: ShardCache::default() }
     }
 
     fn update_topology(&mut self, membership: &Membership) {
@@ -88,6 +91,10 @@ impl TipBuilder {
             true => membership.get_version_height(),
             false => Height(u64::MAX),
         };
+        let local_id = find_local_id(membership, &self.identity);
+        let mut ids = membership.get_validator_set(tip.height.get_next()).iter();
+        // No vote rests on what a node outside the set verifies, so any shard serves it.
+        let position = ids.position(|&id| id == local_id).unwrap_or(0);
         ChainTip {
             epoch_randomness: membership.get_epoch_randomness(),
             height: tip.height,
@@ -95,7 +102,8 @@ impl TipBuilder {
             segments: tip.header.as_ref().map(|header| header.lanes.clone()).unwrap_or_default(),
             parameters: state.get_parameters().clone(),
             first_weighted_height,
-            local_id: find_local_id(membership, &self.identity),
+            local_id,
+            slices: self.shards.load_shards(membership).get_slices(position),
             schedule,
             topology: self.topology.clone(),
             keys: Arc::new(IdentityKeys {

@@ -13,7 +13,9 @@ use group::{CurveAffine, Group};
 use zeroize::ZeroizeOnDrop;
 
 pub use self::key_set::KeySet;
-use crate::curve::{decompress_g1, decompress_g2, hash_to_scalar, sum_g2, sum_products_g1};
+use crate::curve::{
+    decompress_g1, decompress_g2, hash_to_scalar, sum_g2, sum_products_g1, sum_weighted_g2,
+};
 use crate::{BlsPublicKey, BlsSignature, CryptoError, Hash, hash_parts};
 
 /// Hash-to-curve domain separation tag of the basic scheme, which groups sign with.
@@ -219,16 +221,34 @@ impl SignatureClaim {
     /// be chosen to cancel.
     #[must_use]
     pub fn verify_with(&self, other: &Self) -> bool {
-        let [first, second] = [self, other].map(|Self { key, message, signature }| {
-            [&key.to_compressed()[..], &message.to_compressed(), &signature.to_compressed()]
-                .concat()
-        });
-        let digest = hash_parts("dervanta/bls/claim-weight", &[&first, &second]);
+        let digest = hash_parts("dervanta/bls/claim-weight", &[&self.encode(), &other.encode()]);
         let weight: [u8; 16] = *digest.0.first_chunk().expect("a hash has 32 bytes");
         let [message, signature] = [other.message, other.signature]
             .map(|point| sum_products_g1(std::iter::once((point, weight))));
         let terms = [(self.key, self.message), (other.key, message.into())];
         verify_pairing_product(&terms, (signature + self.signature).into())
+    }
+
+    /// Returns whether each of `claims`, which have one message, is valid, with one pairing check.
+    /// The weights are 128 bits of a hash of all claims.
+    fn verify_each(claims: &[Self]) -> bool {
+        let [first, _, ..] = claims else { return claims.iter().all(Self::verify_alone) };
+        let bytes = Vec::from_iter(claims.iter().flat_map(Self::encode));
+        let weights = Vec::from_iter((0..claims.len() as u64).map(|index| {
+            let digest = hash_parts("dervanta/bls/sum-weight", &[&index.to_le_bytes(), &bytes]);
+            *digest.0.first_chunk::<16>().expect("a hash has 32 bytes")
+        }));
+        let terms = || claims.iter().zip(weights.iter().copied());
+        let key = sum_weighted_g2(
+            terms().map(|(claim, weight)| (claim.key, u128::from_le_bytes(weight))),
+        );
+        let signature = sum_products_g1(terms().map(|(claim, weight)| (claim.signature, weight)));
+        VerifyingKey(key.into()).verify_points(&first.message, &signature.into())
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let Self { key, message, signature } = self;
+        [&key.to_compressed()[..], &message.to_compressed(), &signature.to_compressed()].concat()
     }
 }
 
@@ -303,6 +323,23 @@ mod tests {
         for indices in (0..9).map(|index| (index / 3, index % 3)) {
             let is_valid = decode_claim(0, indices.0).verify_with(&decode_claim(1, indices.1));
             assert_eq!(is_valid, indices == (0, 1), "indices {indices:?}");
+        }
+    }
+
+    #[test]
+    fn verifies_several_aggregates_together_only_if_each_is_valid() {
+        let (scheme, message) = (VoteScheme::ProofOfPossession, b"vote");
+        let keys = [1, 2, 3, 4].map(|seed| SecretKey::from_seed(&[seed; 32]));
+        let set = KeySet::decode_trusted(&keys.each_ref().map(SecretKey::get_public_key)).unwrap();
+        let signers = [vec![0, 2], vec![1], vec![3]];
+        let signatures = signers.each_ref().map(|indices| {
+            indices.iter().map(|&index| &keys[index]).sum::<SecretKey>().sign_vote(scheme, message)
+        });
+        // Every permutation has the same total.
+        for order in [[0, 1, 2], [1, 0, 2], [0, 2, 1], [2, 1, 0], [1, 2, 0]] {
+            let sums = Vec::from_iter(signers.iter().cloned().zip(order.map(|i| signatures[i])));
+            assert_eq!(set.verify_aggregates(scheme, &sums, message), order == [0, 1, 2]);
+            assert_eq!(set.verify_aggregates(scheme, &sums[..1], message), order[0] == 0);
         }
     }
 

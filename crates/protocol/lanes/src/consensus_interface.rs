@@ -3,17 +3,22 @@
 use std::sync::Arc;
 
 use dervanta_types::{
-    Batch, Entry, Height, LaneBatch, LaneBatchId, LaneSegment, TermId, TransactionId, ValidatorId,
+    Batch, Entry, Height, LaneBatch, LaneBatchId, LaneSegment, SliceSet, TermId, TransactionId,
+    ValidatorId,
 };
+
+use crate::FraudProof;
 
 /// From the data path to the replica.
 #[derive(Debug, Clone)]
 pub enum LaneEvent {
-    /// The node has verified and announced a batch, whose predecessor is final or was reported
-    /// before. A second branch of a term is reported only after [`LaneRequest::FetchSegments`].
+    /// The node has announced a batch and verified these slices of it. Its predecessor is final or was
+    /// reported before. A second branch of a term is reported only after [`LaneRequest::FetchSegments`].
     ///
     /// The data path may have learned of the batch's term one block before the replica does.
-    BatchVerified(LaneBatchId, Arc<LaneBatch>),
+    BatchVerified(LaneBatchId, Arc<LaneBatch>, SliceSet),
+    /// Replaces the sequence number of the term's first batch for which a fraud proof holds.
+    FraudProven(TermId, Option<u32>),
     /// The producer of a term has signed two batches with one sequence number, and the proof is on
     /// its way to every node.
     Equivocated(TermId),
@@ -44,6 +49,12 @@ pub enum LaneRequest {
         /// Whether the block is notarized or has a certificate, so that the height may depend on it.
         is_chosen: bool,
     },
+    /// Reports the batches of segments without a verification, since their block has a certificate.
+    WaiveVerification(Vec<LaneSegment>),
+    /// The replica has found an invalid entry outside the slices that the data path has verified.
+    ReportFraud(FraudProof),
+    /// Passes on the term's fraud proof, since a proposal names its batch.
+    RelayFraudProof(TermId),
     /// The replica holds the likely block of this height, and needs no batch during the votes.
     DeferVerification(Height),
     /// Serves the batches of a prepared block from the safety log.

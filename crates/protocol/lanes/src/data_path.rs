@@ -54,7 +54,7 @@ impl DataPath {
         env.clock.set_time(now);
         let concerns_mempool = match &input {
             Input::Message(_, message) => matches!(message.content, Content::Forward { .. }),
-            Input::BatchesVerified(_) => false,
+            Input::BatchesVerified(_) | Input::EntryVerified { .. } => false,
             _ => true,
         };
         if concerns_mempool {
@@ -84,7 +84,8 @@ impl DataPath {
                 mempool.remove_peer(peer);
             }
             Input::Request(request) => self.handle_request(request),
-            Input::BatchesVerified(verdicts) => dissemination.finish_verification(&verdicts),
+            Input::BatchesVerified(verdicts) => dissemination.finish_verification(env, &verdicts),
+            Input::EntryVerified { is_valid } => dissemination.finish_proof_check(env, is_valid),
             Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
             Input::CandidateVerified { is_valid } => mempool.finish_verification(is_valid),
             Input::ExecutionStarted(height) => {
@@ -114,9 +115,9 @@ impl DataPath {
         }
         for report in dissemination.poll_reports(env) {
             let event = match report {
-                Report::Verified { id, batch } => {
+                Report::Verified { id, batch, slices } => {
                     mempool.record_batch(env, &batch);
-                    LaneEvent::BatchVerified(id, batch)
+                    LaneEvent::BatchVerified(id, batch, slices)
                 }
                 Report::Announced(batch) => {
                     mempool.record_announcement(env, &batch);
@@ -125,6 +126,10 @@ impl DataPath {
                 Report::Invalid(term, sequence) => {
                     mempool.record_invalid_batch(term, sequence);
                     continue;
+                }
+                Report::FraudProven(term, sequence) => {
+                    sequence.inspect(|&sequence| mempool.record_invalid_batch(term, sequence));
+                    LaneEvent::FraudProven(term, sequence)
                 }
                 Report::BranchEnded(term) => {
                     mempool.record_equivocation(term);
@@ -213,6 +218,11 @@ impl DataPath {
                     dissemination.fetch_segment(env, segment, &holders, is_chosen);
                 }
             }
+            LaneRequest::WaiveVerification(segments) => {
+                segments.into_iter().for_each(|held| dissemination.waive_verification(env, held));
+            }
+            LaneRequest::ReportFraud(proof) => dissemination.add_fraud_claim(env, None, proof),
+            LaneRequest::RelayFraudProof(term) => dissemination.relay_fraud_proof(env, term),
             LaneRequest::DeferVerification(height) => {
                 if height > env.tip.height {
                     dissemination.verifier.start_votes();

@@ -6,7 +6,9 @@ use std::time::Duration;
 use dervanta_crypto::{Ed25519Signature, Hash, Sampler};
 use dervanta_overlay::{BanCause, Clock, DEFAULT_UPLINK_BYTES_PER_SECOND, TokenBucket, is_guest};
 use dervanta_types::encoding::get_encoded_size;
-use dervanta_types::{ChainId, Height, LANE_BATCH_NAMESPACE, LaneBatchId, TermId, ValidatorId};
+use dervanta_types::{
+    ChainId, Height, LANE_BATCH_NAMESPACE, LaneBatchId, SliceSet, TermId, ValidatorId,
+};
 
 use crate::capacity::Capacity;
 use crate::fallback_relays::{FallbackRelays, ROTATED_RELAY_COUNT};
@@ -134,6 +136,11 @@ impl Environment {
     /// Returns whether the validator set has over [`MAX_SMALL_SET_COUNT`] members.
     pub fn is_large_set(&self) -> bool {
         self.tip.topology.get_members().len() > MAX_SMALL_SET_COUNT
+    }
+
+    /// Returns whether the next height has several verification shards.
+    pub fn has_shards(&self) -> bool {
+        self.tip.slices != SliceSet::ALL
     }
 
     /// Returns how long a batch with an entry of the node may await its verification. An invalid one

@@ -6,8 +6,8 @@ use std::time::Duration;
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash};
 use dervanta_overlay::BanCause;
 use dervanta_types::{
-    Entry, Evidence, GroupId, Height, LaneBatch, LaneSchedule, LaneSegment, Parameters, TermId,
-    TransactionId, ValidatorId,
+    Entry, Evidence, GroupId, Height, LaneBatch, LaneSchedule, LaneSegment, Parameters, SliceSet,
+    TermId, TransactionId, ValidatorId,
 };
 
 use crate::{AdmissionLimit, LaneEvent, LaneRequest, Message, Topology};
@@ -62,6 +62,8 @@ pub struct ChainTip {
     pub epoch_randomness: [Option<Hash>; 2],
     /// The local validator, or [`UNREGISTERED_ID`](dervanta_overlay::UNREGISTERED_ID).
     pub local_id: ValidatorId,
+    /// What its shard verifies for the next height. It is everything if there is one shard.
+    pub slices: SliceSet,
     /// The producers.
     pub schedule: LaneSchedule,
     /// The validators of the next height. Consecutive tips share it while it is unchanged.
@@ -115,6 +117,9 @@ pub enum EntryVerdict {
     Forged,
 }
 
+/// The result of verifying a batch: the index of an invalid entry, if there is one.
+pub type BatchVerdict = Result<(), u32>;
+
 /// An event that the host reports.
 pub enum Input {
     /// An authenticated peer sent a message.
@@ -131,8 +136,13 @@ pub enum Input {
     ExecutionStarted(Height),
     /// A request of the replica or of the host.
     Request(LaneRequest),
-    /// Answers [`Action::VerifyBatches`]: for each batch, whether all of its entries are valid.
-    BatchesVerified(Vec<bool>),
+    /// Answers [`Action::VerifyBatches`], with one verdict for each batch.
+    BatchesVerified(Vec<BatchVerdict>),
+    /// Answers [`Action::VerifyEntry`].
+    EntryVerified {
+        /// Whether a batch with the entry can be valid.
+        is_valid: bool,
+    },
     /// Answers [`Action::CheckEntries`], with one verdict for each entry.
     EntriesChecked(Vec<EntryVerdict>),
     /// Answers [`Action::VerifyCandidate`].
@@ -168,9 +178,12 @@ pub enum Action {
         /// What the peer sent.
         cause: BanCause,
     },
-    /// Checks the form and signatures of the batches' entries against the newest state. At most one
-    /// such verification is in progress.
-    VerifyBatches(Vec<Arc<LaneBatch>>),
+    /// Checks the batches' entries against the newest state: their form, the signatures of validators,
+    /// and those of accounts in the slices. At most one such verification is in progress.
+    VerifyBatches(Vec<Arc<LaneBatch>>, SliceSet),
+    /// Checks the form and all signatures of the batch's entry with this index against the newest
+    /// state. At most one such check is in progress.
+    VerifyEntry(Arc<LaneBatch>, u32),
     /// Checks entries that peers forwarded. At most one check is in progress.
     CheckEntries(Arc<Vec<(TransactionId, Entry)>>),
     /// Performs the costly checks of an entry that the local producer or proposer has queued. At

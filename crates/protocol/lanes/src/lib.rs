@@ -25,6 +25,8 @@ pub use admission_limit::AdmissionLimit;
 pub use consensus_interface::{LaneEvent, LaneRequest};
 pub use data_path::DataPath;
 pub use hold_period::HoldPeriod;
-pub use interface::{Action, Admission, ChainTip, EntryVerdict, Input, LaneKeys, Payer};
-pub use message::{Content, Message, Stripe, TermTip};
+pub use interface::{
+    Action, Admission, BatchVerdict, ChainTip, EntryVerdict, Input, LaneKeys, Payer,
+};
+pub use message::{Content, FraudProof, Message, Stripe, TermTip};
 pub use topology::Topology;

@@ -53,6 +53,18 @@ impl Stripe {
     }
 }
 
+/// Names an entry that makes its batch invalid. A key change can end that, so a proof that does not
+/// hold is no offence.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FraudProof {
+    /// Term of the batch.
+    pub term: TermId,
+    /// The batch.
+    pub batch_id: LaneBatchId,
+    /// Index of the entry in the batch.
+    pub entry_index: u32,
+}
+
 /// What a [`Message`] carries besides the tips.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Content {
@@ -96,6 +108,8 @@ pub enum Content {
     },
     /// The ticket with which a validator opens a standby term.
     StandbyTicket(TermId, BlsSignature),
+    /// A proof that holds at the sender.
+    FraudProof(FraudProof),
 }
 
 impl Content {
@@ -119,6 +133,7 @@ impl Content {
             Self::Equivocation(_) => "lane_equivocation",
             Self::Forward { .. } => "forward",
             Self::StandbyTicket(..) => "lane_ticket",
+            Self::FraudProof(_) => "lane_fraud_proof",
         }
     }
 }

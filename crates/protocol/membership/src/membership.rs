@@ -188,7 +188,7 @@ impl Membership {
             (&state.validator_sets[1], state.parameters.epoch_length);
         let epoch = state.height.get_next().0 / epoch_length;
         let fixing_height = Height((epoch.saturating_sub(1) * epoch_length).saturating_sub(1));
-        let is_sharded = state.upgrade.get_version(state.height) >= 6
+        let is_sharded = state.get_version().has_verification_shards()
             && (state.version_height == Height(0) || fixing_height > state.version_height);
         let validator_count = validator_set.len();
         let shard_count = state.parameters.compute_shard_count(validator_count);
@@ -457,8 +457,8 @@ impl Membership {
             Upgrade { activation_height, ..Upgrade::from_version(version - 1) };
     }
 
-    /// Returns the first height of the last protocol version that replaced the parameters; 0 if the
-    /// chain started with them. Version 5 keeps those of version 4.
+    /// Returns the first height of the last protocol version that replaced the parameters or the
+    /// shards; 0 if the chain started with them. Version 5 keeps those of version 4.
     pub fn get_version_height(&self) -> Height {
         self.state.version_height
     }

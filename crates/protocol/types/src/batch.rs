@@ -158,7 +158,12 @@ impl Batch {
         &self.channel_entries
     }
 
-    pub(crate) fn decode_entry_at(&self, index: usize) -> Entry {
+    /// Decodes the entry at `index`.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless `index` is below [`Self::count_entries`].
+    pub fn decode_entry_at(&self, index: usize) -> Entry {
         self.decode_entry(self.offsets[index])
     }
 

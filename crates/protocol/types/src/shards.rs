@@ -54,6 +54,11 @@ impl SliceSet {
         self.0 >> ((sequence as usize + signature_index) % MAX_SHARD_COUNT) & 1 == 1
     }
 
+    /// Returns the number of slices.
+    pub fn count_slices(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
     /// Returns the slices that are not in `other`.
     #[must_use]
     pub fn subtract_slices(self, other: Self) -> Self {
@@ -149,6 +154,12 @@ impl Shards {
             && vote.view < FIRST_UNSHARDED_VIEW
     }
 
+    /// Returns the shard in which `vote` of the validator at `position` is added up: 0, unless its
+    /// certificate needs majorities.
+    pub fn get_counting_shard(&self, vote: &Vote, position: usize) -> usize {
+        if self.needs_majorities(vote) { self.get_shard(position) } else { 0 }
+    }
+
     /// Returns the number of `positions` in each shard.
     pub fn count_signers(
         &self,
@@ -157,6 +168,11 @@ impl Shards {
         let mut signer_counts = [0; MAX_SHARD_COUNT];
         positions.into_iter().for_each(|position| signer_counts[self.get_shard(position)] += 1);
         signer_counts
+    }
+
+    /// Returns whether no shard's `signer_counts` is too low for a certificate of `vote`.
+    pub fn has_majorities(&self, vote: &Vote, signer_counts: [usize; MAX_SHARD_COUNT]) -> bool {
+        self.iter_shortfalls(vote, signer_counts).next().is_none()
     }
 
     /// Returns the shards whose `signer_counts` are too low for a certificate of `vote`, ascending.

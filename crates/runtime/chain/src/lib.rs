@@ -64,7 +64,7 @@ pub use self::upgrade::{
     PreparedUpgrade, UpgradeReport, UpgradeTrust, check_upgrade, has_node_data, needs_upgrade,
     prepare_upgrade,
 };
-pub use self::verification::{EntryVerifier, verify_block_entries};
+pub use self::verification::{EntryVerifier, find_block_forgery, verify_block_entries};
 pub use self::version1::complete_finished_draws;
 pub use self::writer::ChainWriter;
 

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use dervanta_context::find_admission;
 use dervanta_crypto::ed25519::{self, SignatureCache, SignedMessage};
 use dervanta_crypto::{Ed25519PublicKey, Ed25519Signature, Hash};
-use dervanta_lanes::EntryVerdict;
+use dervanta_lanes::{BatchVerdict, EntryVerdict};
 use dervanta_membership::Rejection;
+use dervanta_types::encoding::hash_value;
 use dervanta_types::*;
 use rayon::prelude::*;
 
@@ -19,6 +20,8 @@ use crate::head::ChainHead;
 const VERIFICATION_CHUNK_LENGTH: usize = 512;
 /// The points of more signatures exceed the processor's cache.
 const MAX_CHUNK_LENGTH: usize = 5000;
+/// A node also verifies one in this many signatures of other shards. It divides 256.
+const SPOT_CHECK_INTERVAL: usize = 32;
 
 /// What it takes to verify an entry's signatures without the state.
 pub(super) struct SignedEntry<'a> {
@@ -96,19 +99,37 @@ impl EntryVerifier {
     /// An entry whose signer's key changed after `check_height` is a no-op, and is not verified. A
     /// batch that is valid at its check height thus stays valid at every later height.
     pub fn verify_batch(&self, batch: &Batch, check_height: Height) -> bool {
-        self.verify_payloads(&[(batch, check_height)])
+        self.find_invalid_entry(&[Payload { batch, check_height, scope: Scope::All }]).is_none()
     }
 
     /// Performs [`Self::verify_batch`] on each of `batches`, with one signature check if all are valid.
-    pub fn verify_lane_batches(&self, batches: &[Arc<LaneBatch>]) -> Vec<bool> {
-        let payloads =
-            Vec::from_iter(batches.iter().map(|batch| (&batch.payload, batch.header.check_height)));
-        let are_all_valid = batches.len() > 1 && self.verify_payloads(&payloads);
-        payloads.chunks(1).map(|payload| are_all_valid || self.verify_payloads(payload)).collect()
+    /// Of the accounts' signatures it checks those in `slices`, and a secret sample of the others.
+    pub fn verify_lane_batches(
+        &self,
+        batches: &[Arc<LaneBatch>],
+        slices: SliceSet,
+    ) -> Vec<BatchVerdict> {
+        let payloads = Vec::from_iter(batches.iter().map(|batch| {
+            let LaneBatchHeader { sequence, payload, .. } = batch.header;
+            let digest = hash_value("dervanta/spot-check", &(self.order_secret, payload.id));
+            let spot_offset = usize::from(digest.0[0]);
+            Payload::from_lane_batch(batch, Scope::Slices { slices, sequence, spot_offset })
+        }));
+        if payloads.len() > 1 && self.find_invalid_entry(&payloads).is_none() {
+            return vec![Ok(()); batches.len()];
+        }
+        let invalid_entries = payloads.chunks(1).map(|payload| self.find_invalid_entry(payload));
+        invalid_entries.map(|entry| entry.map_or(Ok(()), |(_, index)| Err(index))).collect()
     }
 
-    fn verify_payloads(&self, batches: &[(&Batch, Height)]) -> bool {
-        verify_payloads(self.head.read_state(), batches, |messages| {
+    /// Performs [`Self::verify_batch`] on only the entry of `batch` at `entry_index`.
+    pub fn verify_entry(&self, batch: &LaneBatch, entry_index: u32) -> bool {
+        self.find_invalid_entry(&[Payload::from_lane_batch(batch, Scope::Entry(entry_index))])
+            .is_none()
+    }
+
+    fn find_invalid_entry(&self, payloads: &[Payload<'_>]) -> Option<EntryLocation> {
+        find_invalid_entry(self.head.read_state(), payloads, |messages| {
             self.cache.verify_batch(messages)
         })
     }
@@ -160,47 +181,132 @@ impl EntryVerifier {
 
 /// Performs [`EntryVerifier::verify_batch`] on every batch of `block`, whose parent produced `state`.
 pub fn verify_block_entries(state: &dervanta_state::State, block: &Block) -> bool {
+    find_block_forgery(state, block).is_none()
+}
+
+/// Performs [`verify_block_entries`], and returns an invalid entry: the index of its batch, among the
+/// lane batches followed by the proposer's, and its index in that batch.
+pub fn find_block_forgery(state: &dervanta_state::State, block: &Block) -> Option<(usize, u32)> {
     let lane_batches =
-        block.lane_batches.iter().map(|batch| (&batch.payload, batch.header.check_height));
-    let own_batches = block.batches.iter().map(|batch| (&**batch, state.tip.height));
-    verify_payloads(
+        block.lane_batches.iter().map(|batch| Payload::from_lane_batch(batch, Scope::All));
+    let check_height = state.tip.height;
+    let own_batches =
+        block.batches.iter().map(|batch| Payload { batch, check_height, scope: Scope::All });
+    find_invalid_entry(
         Arc::new(state.clone().into()),
         &Vec::from_iter(lane_batches.chain(own_batches)),
         ed25519::verify_batch,
     )
 }
 
-fn verify_payloads(
+/// The part of a batch that a verification covers.
+#[derive(Clone, Copy)]
+enum Scope {
+    All,
+    /// The form and the signers of every entry, the validators' signatures, and the accounts'
+    /// signatures that are in `slices` or that `spot_offset` selects.
+    Slices {
+        slices: SliceSet,
+        sequence: u32,
+        spot_offset: usize,
+    },
+    /// The entry with this index.
+    Entry(u32),
+}
+
+impl Scope {
+    fn includes_account_signature(self, signature_index: usize) -> bool {
+        let Self::Slices { slices, sequence, spot_offset } = self else { return true };
+        slices.contains_signature(sequence, signature_index)
+            || (signature_index + spot_offset).is_multiple_of(SPOT_CHECK_INTERVAL)
+    }
+}
+
+struct Payload<'a> {
+    batch: &'a Batch,
+    check_height: Height,
+    scope: Scope,
+}
+
+impl<'a> Payload<'a> {
+    fn from_lane_batch(batch: &'a LaneBatch, scope: Scope) -> Self {
+        Self { batch: &batch.payload, check_height: batch.header.check_height, scope }
+    }
+
+    /// Decodes the entries in the scope, with their indices.
+    fn iter_entries(&self) -> impl Iterator<Item = (u32, Entry)> {
+        let entry_count = self.batch.count_entries() as u32;
+        let indices = match self.scope {
+            Scope::Entry(index) => index..entry_count.min(index.saturating_add(1)),
+            Scope::All | Scope::Slices { .. } => 0..entry_count,
+        };
+        indices.map(|index| (index, self.batch.decode_entry_at(index as usize)))
+    }
+}
+
+/// The index of a payload, and that of an entry in it.
+type EntryLocation = (usize, u32);
+
+/// Returns an entry that is invalid within the scope of its payload, if there is one.
+fn find_invalid_entry(
     state: Arc<ChainState>,
-    batches: &[(&Batch, Height)],
+    payloads: &[Payload<'_>],
     verify_batch: impl Fn(&[SignedMessage<'_>]) -> bool + Send + Sync,
-) -> bool {
-    let prefetch_key = |entry: &Entry| {
+) -> Option<EntryLocation> {
+    let prefetch_key = |(_, entry): &(u32, Entry)| {
         if let Entry::Account(transaction) = entry {
             state.ledger.prefetch_public_key(transaction.body.sender);
         }
     };
     let entry_lists = Vec::from_iter(
-        batches.iter().map(|(batch, _)| Vec::from_iter(batch.iter_entries().inspect(prefetch_key))),
+        payloads.iter().map(|payload| Vec::from_iter(payload.iter_entries().inspect(prefetch_key))),
     );
     let mut signed_entries = Vec::with_capacity(entry_lists.iter().map(Vec::len).sum());
-    for (&(batch, check_height), entries) in batches.iter().zip(&entry_lists) {
-        for (&id, entry) in batch.get_entry_ids(&state.chain_id).iter().zip(entries) {
-            match SignedEntry::resolve_keys(&state, id, entry) {
-                Some(_) if has_stale_signer(&state, entry, check_height) => {}
-                Some(signed_entry) => signed_entries.push(signed_entry),
+    for (payload_index, (payload, entries)) in payloads.iter().zip(&entry_lists).enumerate() {
+        let (ids, mut signature_count) = (payload.batch.get_entry_ids(&state.chain_id), 0);
+        for &(entry_index, ref entry) in entries {
+            // A stale entry counts too, or nodes at different tips would assign different slices.
+            let first_signature_index =
+                matches!(entry, Entry::Account(_)).then_some(signature_count);
+            signature_count += first_signature_index.map_or(0, |_| entry.count_signatures());
+            let location = (payload_index, entry_index);
+            match SignedEntry::resolve_keys(&state, ids[entry_index as usize], entry) {
+                Some(_) if has_stale_signer(&state, entry, payload.check_height) => {}
+                Some(signed) => signed_entries.push((location, first_signature_index, signed)),
                 None if has_removed_signer(&state, entry) => {}
-                None => return false,
+                None => return Some(location),
             }
         }
     }
     drop(state);
-    let mut messages = Vec::with_capacity(signed_entries.len());
-    signed_entries.iter().for_each(|entry| messages.extend(entry.iter_messages()));
-    let chunk_length = messages.len().div_ceil(rayon::current_num_threads());
-    messages
-        .par_chunks(chunk_length.clamp(VERIFICATION_CHUNK_LENGTH, MAX_CHUNK_LENGTH))
-        .all(verify_batch)
+    let (mut locations, mut messages) = (Vec::new(), Vec::new());
+    for &(location, first_signature_index, ref signed_entry) in &signed_entries {
+        let scope = payloads[location.0].scope;
+        for (offset, message) in signed_entry.iter_messages().enumerate() {
+            if first_signature_index
+                .is_none_or(|first| scope.includes_account_signature(first + offset))
+            {
+                locations.push(location);
+                messages.push(message);
+            }
+        }
+    }
+    let verify_messages = |messages: &[SignedMessage<'_>]| {
+        let chunk_length = messages.len().div_ceil(rayon::current_num_threads());
+        let chunk_length = chunk_length.clamp(VERIFICATION_CHUNK_LENGTH, MAX_CHUNK_LENGTH);
+        messages.par_chunks(chunk_length).all(&verify_batch)
+    };
+    if verify_messages(&messages) {
+        return None;
+    }
+    // The bisection costs about one further check, however many signatures are invalid.
+    let mut indices = 0..messages.len();
+    while indices.len() > 1 {
+        let middle = indices.start.midpoint(indices.end);
+        let is_start_valid = verify_messages(&messages[indices.start..middle]);
+        indices = if is_start_valid { middle..indices.end } else { indices.start..middle };
+    }
+    Some(locations[indices.start])
 }
 
 /// Returns `None` for each entry that is malformed or has a signer that does not exist in `state`.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use dervanta_chain::EntryVerifier;
-use dervanta_consensus::{CombineJob, Input, SearchJob};
-use dervanta_lanes::{self as lanes, EntryVerdict};
-use dervanta_types::{Batch, BatchReference, Entry, Height, LaneBatch, TransactionId};
+use dervanta_consensus::{CombineJob, Input, SearchJob, SliceRequest};
+use dervanta_lanes::{self as lanes, BatchVerdict, EntryVerdict};
+use dervanta_types::{Batch, BatchReference, Entry, Height, LaneBatch, SliceSet, TransactionId};
 
 /// The checks of [`EntryVerifier`], which a simulation with fake signatures replaces.
 pub trait EntryChecks {
@@ -13,7 +13,14 @@ pub trait EntryChecks {
     fn verify_batch(&self, batch: &Batch, check_height: Height) -> bool;
 
     /// Performs [`EntryVerifier::verify_lane_batches`].
-    fn verify_lane_batches(&self, batches: &[Arc<LaneBatch>]) -> Vec<bool>;
+    fn verify_lane_batches(
+        &self,
+        batches: &[Arc<LaneBatch>],
+        slices: SliceSet,
+    ) -> Vec<BatchVerdict>;
+
+    /// Performs [`EntryVerifier::verify_entry`].
+    fn verify_entry(&self, batch: &LaneBatch, entry_index: u32) -> bool;
 
     /// Performs [`EntryVerifier::check_entries`].
     fn check_entries(
@@ -31,8 +38,16 @@ impl EntryChecks for EntryVerifier {
         self.verify_batch(batch, check_height)
     }
 
-    fn verify_lane_batches(&self, batches: &[Arc<LaneBatch>]) -> Vec<bool> {
-        self.verify_lane_batches(batches)
+    fn verify_lane_batches(
+        &self,
+        batches: &[Arc<LaneBatch>],
+        slices: SliceSet,
+    ) -> Vec<BatchVerdict> {
+        self.verify_lane_batches(batches, slices)
+    }
+
+    fn verify_entry(&self, batch: &LaneBatch, entry_index: u32) -> bool {
+        self.verify_entry(batch, entry_index)
     }
 
     fn check_entries(
@@ -56,8 +71,12 @@ pub enum Job {
     CombineShares(CombineJob),
     /// Finds the valid ones among a vote collector's row aggregates. A certificate may wait for it.
     SearchAggregates(SearchJob),
-    /// Checks the batches of lanes.
-    VerifyLaneBatches(Vec<Arc<LaneBatch>>),
+    /// Checks the slices of lane batches for the data path.
+    VerifyLaneBatches(Vec<Arc<LaneBatch>>, SliceSet),
+    /// Checks further slices for the replica.
+    VerifySlices(SliceRequest),
+    /// Checks the entry that a fraud proof names.
+    VerifyEntry(Arc<LaneBatch>, u32),
     /// Checks forwarded entries for a data path whose tip has this height.
     CheckEntries(Arc<Vec<(TransactionId, Entry)>>, Height),
     /// Checks a bond request, evidence or a complaint, for which its sender has not paid yet.
@@ -87,9 +106,17 @@ impl Job {
             Self::SearchAggregates(job) => {
                 JobResult::Replica(Input::AggregatesSearched(job.search_aggregates()))
             }
-            Self::VerifyLaneBatches(batches) => JobResult::Lanes(lanes::Input::BatchesVerified(
-                checks.verify_lane_batches(&batches),
-            )),
+            Self::VerifyLaneBatches(batches, slices) => JobResult::Lanes(
+                lanes::Input::BatchesVerified(checks.verify_lane_batches(&batches, slices)),
+            ),
+            Self::VerifySlices(request) => {
+                let verdicts = checks.verify_lane_batches(&request.batches, request.slices);
+                JobResult::Replica(Input::SlicesVerified(request, verdicts))
+            }
+            Self::VerifyEntry(batch, entry_index) => {
+                let is_valid = checks.verify_entry(&batch, entry_index);
+                JobResult::Lanes(lanes::Input::EntryVerified { is_valid })
+            }
             Self::CheckEntries(entries, height) => JobResult::Lanes(lanes::Input::EntriesChecked(
                 checks.check_entries(&entries, height),
             )),

@@ -63,13 +63,19 @@ impl LaneDriver {
             }
             Action::SetLinks(peers) => Output::SetLinks(LinkOwner::DataPath, peers),
             Action::BanPeer { peer, cause } => Output::BanPeer(peer, cause),
-            Action::VerifyBatches(batches) => Output::Job(Job::VerifyLaneBatches(batches)),
+            Action::VerifyBatches(batches, slices) => {
+                Output::Job(Job::VerifyLaneBatches(batches, slices))
+            }
+            Action::VerifyEntry(batch, index) => Output::Job(Job::VerifyEntry(batch, index)),
             Action::CheckEntries(entries) => {
                 Output::Job(Job::CheckEntries(entries, self.data_path.get_tip().height))
             }
             Action::VerifyCandidate(entry) => Output::Job(Job::VerifyCandidate(entry)),
             Action::Notify(event) => {
                 self.log_term_start(&event);
+                if let LaneEvent::FraudProven(term, Some(sequence)) = event {
+                    info!(event = "fraud_proven", %term, sequence, "a lane batch holds an invalid entry");
+                }
                 return self.host.post_replica_input(dervanta_consensus::Input::Lane(event));
             }
             Action::ReportEvidence(evidence) => Output::Executor(ExecutorInput::Evidence(evidence)),
@@ -89,7 +95,7 @@ impl LaneDriver {
     }
 
     fn log_term_start(&self, event: &LaneEvent) {
-        if let LaneEvent::BatchVerified(id, batch) = event
+        if let LaneEvent::BatchVerified(id, batch, _) = event
             && batch.header.sequence == 0
             && !batch.header.term.is_standby()
             && let state = self.chain.head.read_state()

@@ -110,7 +110,10 @@ impl ThreadHost {
             Job::VerifyProposerBatch(..) | Job::CombineShares(_) | Job::SearchAggregates(_) => {
                 &self.pools.consensus
             }
-            Job::VerifyLaneBatches(_) | Job::CheckEntries(..) => &self.pools.verification,
+            Job::VerifyLaneBatches(..)
+            | Job::VerifySlices(_)
+            | Job::VerifyEntry(..)
+            | Job::CheckEntries(..) => &self.pools.verification,
             Job::VerifyCandidate(_) => &self.pools.candidates,
         };
         let (chain, mailbox, lanes) =

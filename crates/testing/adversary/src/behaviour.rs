@@ -71,12 +71,38 @@ pub enum Behaviour {
     HideVotes,
     StayLive,
     Random,
+    #[value(skip)]
+    SkipVerification,
+    #[value(skip)]
+    CorruptCopies,
+    #[value(skip)]
+    FalseProofs,
+    #[value(skip)]
+    OmitShard,
+    #[value(skip)]
+    CancelVotes,
+}
+
+/// These need several shards, so `value_variants` hides them from random mixes and schedules.
+const SHARD_BEHAVIOURS: [(Behaviour, &str); 5] = [
+    (Behaviour::SkipVerification, "skip-verification"),
+    (Behaviour::CorruptCopies, "corrupt-copies"),
+    (Behaviour::FalseProofs, "false-proofs"),
+    (Behaviour::OmitShard, "omit-shard"),
+    (Behaviour::CancelVotes, "cancel-votes"),
+];
+
+fn iter_names() -> impl Iterator<Item = (Behaviour, String)> {
+    let names = Behaviour::value_variants().iter().filter_map(|&behaviour| {
+        Some((behaviour, behaviour.to_possible_value()?.get_name().to_owned()))
+    });
+    names.chain(SHARD_BEHAVIOURS.map(|(behaviour, name)| (behaviour, name.to_owned())))
 }
 
 impl Behaviour {
     /// Returns the name in kebab case.
     pub fn get_name(self) -> String {
-        self.to_possible_value().expect("no variant is skipped").get_name().to_owned()
+        iter_names().find(|&(behaviour, _)| behaviour == self).expect("each variant has a name").1
     }
 }
 
@@ -125,9 +151,9 @@ impl FromStr for Settings {
 }
 
 fn parse_behaviour(name: &str) -> Result<Behaviour> {
-    Behaviour::from_str(name, false).map_err(|_| {
-        let names: Vec<_> =
-            Behaviour::value_variants().iter().map(|variant| variant.get_name()).collect();
+    let entry = iter_names().find(|(_, known_name)| known_name == name);
+    entry.map(|(behaviour, _)| behaviour).ok_or_else(|| {
+        let names = Vec::from_iter(iter_names().map(|(_, name)| name));
         anyhow!("behaviour {name:?} is unknown; expected none or one of {}", names.join(", "))
     })
 }

@@ -104,8 +104,8 @@ impl Host {
                 let message = PeerMessage::Lane(message);
                 self.outbox.extend(recipients.into_iter().map(|peer| (peer, message.clone())));
             }
-            lanes::Action::VerifyBatches(batches) => {
-                self.deliver_lane_input(lanes::Input::BatchesVerified(vec![true; batches.len()]));
+            lanes::Action::VerifyBatches(batches, _) => {
+                self.deliver_lane_input(lanes::Input::BatchesVerified(vec![Ok(()); batches.len()]));
             }
             lanes::Action::CheckEntries(entries) => {
                 let payer = Payer { class: 0, index: 0, group_id: None };
@@ -142,6 +142,10 @@ impl Host {
             Action::SyncSafetyLog => self.synced_record_count = self.safety_log.len(),
             Action::VerifyBatch { height, reference, .. } => {
                 return Some(Input::BatchVerified { height, reference, is_valid: true });
+            }
+            Action::VerifySlices(request) => {
+                let verdicts = vec![Ok(()); request.batches.len()];
+                return Some(Input::SlicesVerified(request, verdicts));
             }
             Action::Lane(request) => self.deliver_lane_input(lanes::Input::Request(request)),
             Action::CombineShares(job) => return Some(Input::SharesCombined(job.combine_shares())),
@@ -195,6 +199,7 @@ fn create_tip(local_id: ValidatorId, context: &HeightContext) -> ChainTip {
         segments: Vec::new(),
         parameters: context.parameters.clone(),
         local_id,
+        slices: context.shards.get_slices(local_id.to_index()),
         schedule: context.lane_schedule.clone(),
         topology: Arc::new(Topology::new(VALIDATORS.map(|id| (id, Region(0))).into())),
         keys: Arc::new(IdentityKeys(local_id)),

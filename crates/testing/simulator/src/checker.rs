@@ -44,6 +44,8 @@ pub(crate) struct Checker {
     pub stale_log_ids: BTreeSet<ValidatorId>,
     pub activated_group_count: u64,
     pub slashing_count: u64,
+    /// The terms for which a fraud proof has held at a correct node.
+    pub fraudulent_terms: BTreeSet<TermId>,
     keys: Keys,
     inputs: Box<dyn StateInputs>,
     /// The context after each block of `chain`, by the height of that block.
@@ -63,6 +65,7 @@ impl Checker {
         Self {
             activated_group_count: 0,
             slashing_count: 0,
+            fraudulent_terms: BTreeSet::new(),
             keys: keys.clone(),
             contexts: vec![build_context(&mut *inputs, &genesis_state)],
             inputs,
@@ -131,6 +134,7 @@ impl Checker {
             Output::Consensus(ConsensusInput::Replica(Input::Lane(LaneEvent::BatchVerified(
                 id,
                 batch,
+                _,
             )))) => self.check_lane_batch(*id, batch),
             Output::Executor(ExecutorInput::Evidence(evidence)) => {
                 let offender = evidence.offender;
@@ -142,6 +146,13 @@ impl Checker {
             _ if self.faulty_ids.contains(&validator) => Ok(()),
             Output::Send { recipients, message: PeerMessage::Consensus(message) } => {
                 self.check_message(node, recipients, message)
+            }
+            Output::Consensus(ConsensusInput::Replica(Input::Lane(LaneEvent::FraudProven(
+                term,
+                Some(_),
+            )))) => {
+                self.fraudulent_terms.insert(*term);
+                Ok(())
             }
             Output::Lanes(lanes::Input::Request(LaneRequest::Submit(entries))) => {
                 entries.iter().try_for_each(|(_, entry)| check_heartbeat(node, entry))
@@ -467,8 +478,22 @@ impl Checker {
             })
         });
         check_field("lanes", is_continuous)?;
-        let is_signed = |entry| workload.verify_entry(&self.keys, &entry).is_some();
-        check_field("entry signature", block.iter_entries().all(is_signed))?;
+        let is_forged = |entry: &Entry| workload.verify_entry(&self.keys, entry).is_none();
+        let mut forgeries = Vec::from_iter(block.iter_entries().filter(is_forged));
+        // Only `corrupt-copies` forges for an account that changes its key, which voids the entry.
+        if self.keys.are_real() && !forgeries.is_empty() {
+            let keys = self.chain.state.ledger.get_key_records();
+            for LaneBatch { header, payload, .. } in block.lane_batches.iter().map(|batch| &**batch)
+            {
+                let is_void = |entry: &Entry| matches!(entry, Entry::Account(held) if keys.has_stale_signer(&held.body, header.check_height));
+                for entry in payload.iter_entries().filter(is_void) {
+                    if let Some(index) = forgeries.iter().position(|held| *held == entry) {
+                        forgeries.swap_remove(index);
+                    }
+                }
+            }
+        }
+        check_field("entry signature", forgeries.is_empty())?;
 
         let total_coins = self.chain.state.compute_total_coins();
         let output = self.chain.append_block(final_block.clone())?;

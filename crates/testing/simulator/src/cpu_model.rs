@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use dervanta_consensus::SliceRequest;
 use dervanta_node_core::{ExecutorInput, Job};
-use dervanta_types::{BlockId, Entry};
+use dervanta_types::{BlockId, Entry, MAX_SHARD_COUNT};
 
 use crate::NodeIndex;
 
@@ -188,9 +189,13 @@ fn scale_time(transaction_time: Duration, size_bytes: usize) -> Duration {
 
 fn sum_verified_bytes(job: &Job) -> usize {
     match job {
-        Job::VerifyLaneBatches(batches) => {
-            batches.iter().map(|batch| batch.header.get_weight() as usize).sum()
+        Job::VerifyLaneBatches(batches, slices)
+        | Job::VerifySlices(SliceRequest { batches, slices, .. }) => {
+            let weight: usize =
+                batches.iter().map(|batch| batch.header.get_weight() as usize).sum();
+            weight * slices.count_slices() / MAX_SHARD_COUNT
         }
+        Job::VerifyEntry(..) => TRANSACTION_BYTES,
         Job::VerifyProposerBatch(_, reference, _) => reference.get_weight() as usize,
         Job::CheckEntries(entries, _) => {
             entries.iter().map(|(_, entry)| entry).map(Entry::get_weight).sum()

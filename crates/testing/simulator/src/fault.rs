@@ -290,6 +290,7 @@ impl Simulation {
     /// Heals the network and the disks, corrects the clocks and starts every node. Faulty behaviours continue.
     pub fn end_faults(&mut self) {
         self.apply_fault(Fault::HealNetwork);
+        self.drops_fraud_proofs = false;
         (self.max_host_delay, self.max_disk_delay) =
             (self.network_delay / 8, self.network_delay / 100);
         self.max_checkpoint_delay = self.network_delay;

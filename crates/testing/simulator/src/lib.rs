@@ -41,8 +41,8 @@ pub use membership::Membership;
 pub use network::{Envelope, LinkQuality, MessageClass};
 pub use node::NodeIndex;
 pub use schedule::{
-    FIRST_REAL_KEY_SEED, FIRST_STORAGE_SEED, FIRST_VERSION_4_STORAGE_SEED, ScheduleFailure,
-    run_schedule, run_schedules,
+    FIRST_REAL_KEY_SEED, FIRST_REAL_KEY_SHARD_SEED, FIRST_SHARD_SEED, FIRST_STORAGE_SEED,
+    FIRST_VERSION_4_STORAGE_SEED, ScheduleFailure, run_schedule, run_schedules,
 };
 pub use simulation::Simulation;
 pub use statistics::Statistics;

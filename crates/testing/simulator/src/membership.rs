@@ -220,7 +220,10 @@ impl Membership {
     }
 
     fn create_tip(&self, local_id: ValidatorId, state: &State) -> ChainTip {
+        let height = state.tip.height.get_next();
+        let position = self.get_validators(height).get_position(local_id).unwrap_or(0);
         ChainTip {
+            slices: self.get_shards(height).get_slices(position),
             segments: state.tip.header.iter().flat_map(|header| header.lanes.clone()).collect(),
             epoch_randomness: state.membership.get_epoch_randomness(),
             first_weighted_height: Height(0),
@@ -229,7 +232,7 @@ impl Membership {
             parameters: self.parameters.clone(),
             local_id,
             schedule: state.membership.get_lane_schedule().clone(),
-            topology: self.topologies[self.get_set_index(state.tip.height.get_next())].clone(),
+            topology: self.topologies[self.get_set_index(height)].clone(),
             keys: Arc::new(IdentityKeys(local_id)),
         }
     }

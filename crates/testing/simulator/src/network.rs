@@ -28,6 +28,14 @@ impl<'a> Envelope<'a> {
         if let PeerMessage::Consensus(message) = self.payload { Some(message) } else { None }
     }
 
+    /// Returns whether the message is a fraud proof.
+    pub fn is_fraud_proof(&self) -> bool {
+        matches!(
+            self.payload,
+            PeerMessage::Lane(lanes::Message { content: Content::FraudProof(_), .. })
+        )
+    }
+
     /// Returns the class of the message.
     pub fn get_class(&self) -> MessageClass {
         MessageClass::from_payload(self.payload)

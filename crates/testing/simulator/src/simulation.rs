@@ -17,8 +17,9 @@ use dervanta_types::api::{
 };
 use dervanta_types::encoding::encode;
 use dervanta_types::{
-    AccountId, DrawId, Entry, FinalBlock, Height, LaneSchedule, MAX_EXPIRY_DISTANCE, Operation,
-    Outcome, Receipt, Transaction, TransactionId, ValidatorId,
+    AccountId, DrawId, Entry, FIRST_UNSHARDED_VIEW, FinalBlock, Height, LaneSchedule,
+    MAX_EXPIRY_DISTANCE, Operation, Outcome, Receipt, Transaction, TransactionId, ValidatorId,
+    View,
 };
 use rand::SeedableRng;
 
@@ -71,6 +72,8 @@ pub struct Simulation {
     /// Upper bound on the time from an input to the next poll.
     pub(crate) max_poll_delay: Duration,
     pub(crate) are_producers_stopped: bool,
+    /// Whether no fraud proof arrives, whatever the network delivers otherwise.
+    pub(crate) drops_fraud_proofs: bool,
     /// Whether a node outside the validator set counts as recovered.
     may_nodes_be_unbonded: bool,
     pub(crate) recorder: Option<Recorder>,
@@ -119,6 +122,7 @@ impl Simulation {
             dial_model: DialModel::default(),
             link_model: LinkModel::default(),
             are_producers_stopped: false,
+            drops_fraud_proofs: false,
             may_nodes_be_unbonded: config.spare_node_count > 0,
             recorder: None,
             queue: EventQueue::new(),
@@ -402,8 +406,10 @@ impl Simulation {
         let records = Vec::from_iter(
             (1..).map_while(|height| self.checker.chain.get_records(Height(height))),
         );
-        let late_blocks =
-            records.iter().filter(|records| records.block.certificate.vote.view.0 > 0);
+        let count_blocks_from = |view| {
+            records.iter().filter(|records| records.block.certificate.vote.view >= view).count()
+                as u64
+        };
         let mut versions =
             Vec::from_iter(records.iter().map(|records| records.block.block.header.version));
         versions.dedup();
@@ -425,7 +431,9 @@ impl Simulation {
         Statistics {
             event_count: self.event_count,
             block_count: self.get_final_height().0,
-            late_block_count: late_blocks.count() as u64,
+            late_block_count: count_blocks_from(View(1)),
+            unsharded_block_count: count_blocks_from(FIRST_UNSHARDED_VIEW),
+            fraudulent_term_count: self.checker.fraudulent_terms.len() as u64,
             transaction_count: self.checker.receipt_heights.len() as u64,
             draw_count: self.checker.settled_draw_count,
             restart_count: self

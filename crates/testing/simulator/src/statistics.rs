@@ -11,6 +11,10 @@ pub struct Statistics {
     pub block_count: u64,
     /// Final blocks whose commit certificate is from a view above 0.
     pub late_block_count: u64,
+    /// Those among them from a view in which every voter verifies every signature.
+    pub unsharded_block_count: u64,
+    /// Terms for which a fraud proof has held at a correct node.
+    pub fraudulent_term_count: u64,
     /// Transactions with a receipt.
     pub transaction_count: u64,
     /// Settled draws.
@@ -47,6 +51,8 @@ impl Statistics {
             event_count: self.event_count + other.event_count,
             block_count: self.block_count + other.block_count,
             late_block_count: self.late_block_count + other.late_block_count,
+            unsharded_block_count: self.unsharded_block_count + other.unsharded_block_count,
+            fraudulent_term_count: self.fraudulent_term_count + other.fraudulent_term_count,
             transaction_count: self.transaction_count + other.transaction_count,
             draw_count: self.draw_count + other.draw_count,
             restart_count: self.restart_count + other.restart_count,

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use dervanta_chain::Chain;
-use dervanta_lanes::{Admission, EntryVerdict, Payer};
+use dervanta_lanes::{Admission, BatchVerdict, EntryVerdict, Payer};
 use dervanta_node_core::EntryChecks;
-use dervanta_types::{Batch, Entry, Height, LaneBatch, TransactionId, is_within_validity_window};
+use dervanta_types::{
+    Batch, Entry, Height, LaneBatch, SliceSet, TransactionId, is_within_validity_window,
+};
 
 use crate::keys::Keys;
 use crate::workload::Workload;
@@ -22,8 +24,33 @@ impl EntryChecks for SyntheticChecks<'_> {
         batch.iter_entries().all(|entry| self.workload.verify_entry(self.keys, &entry).is_some())
     }
 
-    fn verify_lane_batches(&self, batches: &[Arc<LaneBatch>]) -> Vec<bool> {
-        batches.iter().map(|batch| self.verify_batch(&batch.payload, Height(0))).collect()
+    /// It makes no spot checks, which could hide that a shard has skipped its part.
+    fn verify_lane_batches(
+        &self,
+        batches: &[Arc<LaneBatch>],
+        slices: SliceSet,
+    ) -> Vec<BatchVerdict> {
+        let verify_batch = |batch: &Arc<LaneBatch>| {
+            let mut signature_indices = 0..0;
+            batch.payload.iter_entries().zip(0..).try_for_each(|(entry, entry_index)| {
+                let is_assigned = matches!(entry, Entry::Validator(_)) || {
+                    signature_indices =
+                        signature_indices.end..signature_indices.end + entry.count_signatures();
+                    signature_indices
+                        .clone()
+                        .any(|index| slices.contains_signature(batch.header.sequence, index))
+                };
+                let is_invalid =
+                    is_assigned && self.workload.verify_entry(self.keys, &entry).is_none();
+                if is_invalid { Err(entry_index) } else { Ok(()) }
+            })
+        };
+        batches.iter().map(verify_batch).collect()
+    }
+
+    fn verify_entry(&self, batch: &LaneBatch, entry_index: u32) -> bool {
+        let entry = batch.payload.decode_entry_at(entry_index as usize);
+        self.workload.verify_entry(self.keys, &entry).is_some()
     }
 
     fn check_entries(&self, entries: &[(TransactionId, Entry)], _: Height) -> Vec<EntryVerdict> {

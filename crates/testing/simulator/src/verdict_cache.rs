@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use dervanta_consensus::{
     GroupKeys, GroupSignature, HeightContext, Overlay, SigningGroup, ValidatorKeys, ValidatorSet,
-    ValidatorSigner,
+    ValidatorSigner, VoteSum,
 };
 use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::{BlsPublicKey, BlsSignature, Ed25519Signature, Hash};
@@ -143,6 +143,10 @@ impl ValidatorKeys for CachedSetKeys {
         self.cache.load_verdict(input_hash, || {
             self.set.get_keys().verify_votes(positions, message, signature)
         })
+    }
+
+    fn verify_each_sum(&self, sums: &[VoteSum], message: &Hash) -> bool {
+        sums.iter().all(|(positions, signature)| self.verify_votes(positions, message, signature))
     }
 
     fn verify_votes_with(

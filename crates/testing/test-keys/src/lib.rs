@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dervanta_consensus::{GroupKeys, GroupSignature, ValidatorKeys, ValidatorSigner};
+use dervanta_consensus::{GroupKeys, GroupSignature, ValidatorKeys, ValidatorSigner, VoteSum};
 use dervanta_crypto::bisection::find_invalid_items;
 use dervanta_crypto::bls::VerifyingKey;
 use dervanta_crypto::{BlsSignature, Ed25519Signature, Hash, hash_parts};
@@ -19,6 +19,8 @@ use dervanta_types::{PROTOCOL_VERSION, ValidatorId};
 const PAIRING_TIME: Duration = Duration::from_micros(1000);
 /// What two checks save by sharing one pairing product.
 const PRODUCT_SAVING: Duration = Duration::from_micros(500);
+/// For each further sum in one weighted check.
+const WEIGHTING_TIME: Duration = Duration::from_micros(200);
 const SIGNING_TIME: Duration = Duration::from_micros(200);
 const DECOMPRESSION_TIME: Duration = Duration::from_micros(20);
 /// For each share, with its decompression.
@@ -162,6 +164,15 @@ impl ValidatorKeys for SetKeys {
                     &encode_signature(Secret(sum).compute_tag(message), &Hash::ZERO).0,
                 )
         })
+    }
+
+    fn verify_each_sum(&self, sums: &[VoteSum], message: &Hash) -> bool {
+        let verdicts = sums.iter().map(|sum| self.verify_votes(&sum.0, message, &sum.1));
+        let invalid_count = verdicts.filter(|is_valid| !is_valid).count();
+        let further_count = sums.len().saturating_sub(1) as u32;
+        PAIRING_COUNT.set(PAIRING_COUNT.get() - further_count as usize);
+        CPU_TIME.set(CPU_TIME.get() - (PAIRING_TIME - WEIGHTING_TIME) * further_count);
+        invalid_count == 0
     }
 
     fn verify_votes_with(

@@ -67,11 +67,8 @@ impl Replica {
             (Some(held), _) if !held.vote.commits_block(height, block_id) => false,
             (None, None) => true,
             (None, Some(held)) => held.keys.verify_signature(&held.message, &held.signature),
-            (Some(certificate), None) => {
-                parent_validators.verify_certificate(chain_id, certificate)
-            }
-            (Some(certificate), Some(signature)) => {
-                parent_validators.verify_certificate_with(chain_id, certificate, &signature)
+            (Some(held), signature) => {
+                parent_validators.verify_certificate_with(chain_id, None, held, signature.as_ref())
             }
         }
     }
@@ -144,7 +141,8 @@ impl Replica {
             )
     }
 
-    /// Returns the block if its header and its whole body are present and valid.
+    /// Returns the block if its header and its whole body are present. A vote also needs
+    /// [`Self::is_block_ready`].
     pub(super) fn assemble_block(&mut self, block_id: &BlockId) -> Option<&Block> {
         let pending = self.round.blocks.get_mut(block_id)?;
         if pending.block.is_none() {
@@ -160,7 +158,7 @@ impl Replica {
         pending.block.as_ref()
     }
 
-    fn get_final_block_id(&self) -> Option<BlockId> {
+    pub(super) fn get_final_block_id(&self) -> Option<BlockId> {
         match self.get_height_safety().commit_certificate.as_ref()?.vote.kind {
             VoteKind::Commit(block_id) => Some(block_id),
             VoteKind::Prepare(_) | VoteKind::Skip => None,
@@ -198,6 +196,9 @@ impl Replica {
         if self.assemble_block(block_id).is_some() {
             return;
         }
+        // A fraud proof must not hold back a block that has a certificate.
+        let needs_waiver =
+            self.round.context.shards.count_shards() > 1 && self.is_block_certified(block_id);
         let (env, round) = (&mut self.env, &mut self.round);
         let Some(pending) = round.blocks.get_mut(block_id) else {
             let retry = round.header_retries.entry(*block_id).or_default();
@@ -208,6 +209,10 @@ impl Replica {
             return;
         };
         round.proposer_batches.fetch_batches(env, &pending.header.batches);
+        if needs_waiver && !std::mem::replace(&mut pending.is_verification_waived, true) {
+            self.lanes.record_fetch(&pending.header.lanes);
+            env.send_lane_request(LaneRequest::WaiveVerification(pending.header.lanes.clone()));
+        }
         if pending.was_requested_as_chosen.replace(is_chosen) == Some(is_chosen) {
             return;
         }

@@ -6,6 +6,7 @@ use dervanta_overlay::BanCause;
 use dervanta_types::{Height, ValidatorId, View};
 
 use super::Replica;
+use crate::row_sums::RowReport;
 use crate::sample_votes::RowSum;
 use crate::{Action, Artifact, Message, Route, Subject};
 
@@ -120,8 +121,9 @@ impl Replica {
             Message::Artifact(route, artifact) => self.handle_artifact(peer, route, artifact),
             Message::Share(subject, signature) => self.handle_share(peer, subject, signature),
             Message::Vote(vote, signature) => self.handle_vote(peer, vote, signature),
-            Message::RowAggregate { vote, columns, signature } => {
-                self.handle_row_aggregate(peer, vote, &columns, signature);
+            Message::RowAggregate { vote, columns, signature, shard_signatures } => {
+                let report = RowReport { columns, signature, shard_signatures };
+                self.handle_row_aggregate(peer, vote, &report);
             }
             Message::SampleVote(..) => {}
             Message::SampleSum { vote, row, columns, signature } => {

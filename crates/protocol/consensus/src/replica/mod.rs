@@ -20,6 +20,7 @@ mod repair;
 mod restart;
 mod round;
 mod signing;
+mod verifying;
 mod volunteering;
 mod voting;
 
@@ -30,7 +31,7 @@ use std::time::Duration;
 use dervanta_lanes::LaneEvent;
 use dervanta_overlay::Retry;
 use dervanta_types::encoding::hash_value;
-use dervanta_types::{Height, TransactionId, ValidatorId, View};
+use dervanta_types::{Height, SliceSet, TransactionId, ValidatorId, View};
 
 pub use self::diagnosis::{HeldSignatures, RoundProgress, StepRoles};
 use self::participation::Participation;
@@ -60,6 +61,8 @@ pub struct Replica {
     is_checkpoint_pending: bool,
     round: Round,
     lanes: LaneStore,
+    /// Whether an [`Action::VerifySlices`] is in progress.
+    is_verifying: bool,
     /// The ID of the newest heartbeat, with the time from which another may replace it.
     heartbeat: Option<(TransactionId, Duration)>,
     time_witness: TimeWitness,
@@ -103,6 +106,7 @@ impl Replica {
             overlay,
             round,
             lanes: LaneStore::default(),
+            is_verifying: false,
             heartbeat: None,
             time_witness: TimeWitness::default(),
             participation: Participation::default(),
@@ -143,6 +147,9 @@ impl Replica {
                 if height == self.round.height {
                     self.round.proposer_batches.record_verdict(reference, is_valid);
                 }
+            }
+            Input::SlicesVerified(request, verdicts) => {
+                self.handle_slice_verdicts(&request, &verdicts)
             }
             Input::SharesCombined(result) => self.handle_combined_shares(&result),
             Input::AggregatesSearched(result) => {
@@ -214,6 +221,7 @@ impl Replica {
         self.maintain_sources();
         self.update_volunteers();
         self.report_split();
+        self.reject_fraudulent_blocks();
         self.collect_certificates();
         self.search_aggregates();
         self.send_postponed_relay();
@@ -236,6 +244,7 @@ impl Replica {
         self.record_wait();
         self.send_aggregates();
         self.fetch_blocks(&ranking);
+        self.verify_slices(&ranking);
         self.prepare_execution(&ranking);
         self.execute_final_block();
         if !self.is_checkpoint_pending {
@@ -283,16 +292,23 @@ impl Replica {
     fn apply_context(&mut self) {
         let round = &self.round;
         self.lanes.start_height(round.height, &round.context);
+        let restored_blocks = round.blocks.values().filter_map(|pending| pending.block.as_ref());
+        for batch in restored_blocks.flat_map(|block| &block.lane_batches) {
+            let (batch, now) = ((batch.header.compute_id(), batch.clone()), round.start_time);
+            self.lanes.add_batch(&round.context, batch, SliceSet::NONE, now);
+        }
         self.check_log_against_state();
         self.attest_time();
         self.start_participation_height();
     }
 
     fn handle_lane_event(&mut self, event: LaneEvent) {
+        let now = self.env.clock.get_time();
         match event {
-            LaneEvent::BatchVerified(id, batch) => {
-                self.lanes.add_batch(&self.round.context, id, batch, self.env.clock.get_time());
+            LaneEvent::BatchVerified(id, batch, slices) => {
+                self.lanes.add_batch(&self.round.context, (id, batch), slices, now);
             }
+            LaneEvent::FraudProven(term, sequence) => self.lanes.set_fraud(term, sequence, now),
             LaneEvent::Equivocated(term) => self.lanes.record_equivocation(term),
             LaneEvent::ProposerBatch(height, batch) if height == self.round.height => {
                 self.round.own_batch = Some(batch);

@@ -56,13 +56,18 @@ impl Round {
 }
 
 impl Replica {
-    /// Returns until when the local proposal waits for the batches that the data path has deferred.
-    /// An isolated proposer waits for its own batch instead, which is the only path for entries.
+    /// Returns until when the local proposal waits for the batches that the data path has deferred,
+    /// or that a cautious proposer verifies. An isolated proposer waits for its own batch instead,
+    /// which is the only path for entries.
     pub(super) fn get_batch_deadline(&self) -> Option<Duration> {
-        let LaneStore { has_deferred_batches, is_isolated, .. } = self.lanes;
-        let slots = self.round.get_slots().filter(|_| has_deferred_batches || is_isolated)?;
+        let slots = self.round.get_slots()?;
         slots.find_rank(self.env.local_id)?;
-        let divisor = if is_isolated { 3 } else { 50 };
+        let divisor = match self.lanes {
+            LaneStore { is_isolated: true, .. } => 3,
+            _ if !self.list_cautious_batches().is_empty() => 4,
+            LaneStore { has_deferred_batches: true, .. } => 50,
+            _ => return None,
+        };
         Some(slots.schedule.get_proposal_time(0) + self.env.timing.network_delay / divisor)
     }
 
@@ -95,6 +100,7 @@ impl Replica {
     }
 
     fn build_header(&mut self, has_lanes: bool) -> Option<Arc<Header>> {
+        let trusted_time = self.get_trusted_time();
         let (env, round) = (&mut self.env, &mut self.round);
         let (parent, beacon) = (&round.context.parent, round.selection.as_ref()?.beacon);
         if parent.certificate.is_none() && parent.statement.height > Height(0) {
@@ -117,7 +123,7 @@ impl Replica {
             parent_receipt_root: parent.receipt_root,
             batches: own_batch.into_iter().collect(),
             lanes: if has_lanes && !self.lanes.is_isolated {
-                self.lanes.select_segments(own_batch_weight)
+                self.lanes.select_segments(own_batch_weight, trusted_time)
             } else {
                 Vec::new()
             },

@@ -11,7 +11,7 @@ use crate::{Justification, Rank};
 pub(super) struct Ranking {
     /// Those that a member may sign, the best first.
     pub eligible_candidates: Vec<Candidate>,
-    /// Those whose bodies are missing and worth fetching.
+    /// Those whose bodies are worth fetching or verifying.
     pub missing_ids: Vec<BlockId>,
 }
 
@@ -32,7 +32,7 @@ impl Replica {
             if !self.env.clock.has_reached(turn_time) || !self.is_block_signable(&block_id) {
                 continue;
             }
-            if self.assemble_block(&block_id).is_some() {
+            if self.is_block_ready(&block_id) {
                 ranking.eligible_candidates.extend((!is_held_back).then_some(candidate));
             } else if !self.is_rank_superseded(&ranking, rank) {
                 // A faulty producer may have given a batch only to this correct proposer.
@@ -60,18 +60,20 @@ impl Replica {
         self.is_rank_superseded(&ranking, rank)
     }
 
-    /// Returns the justified proposals in ascending order.
+    /// Returns the justified proposals without a fraud proof, in ascending order.
     fn list_candidates(&self) -> Vec<Candidate> {
         let Some(slots) = self.round.get_slots() else { return Vec::new() };
         let schedule = &slots.schedule;
-        let inclusion_list =
-            std::cell::LazyCell::new(|| self.lanes.build_inclusion_list(schedule.inclusion_cutoff));
+        let inclusion_list = std::cell::LazyCell::new(|| {
+            self.lanes.build_inclusion_list(schedule.inclusion_cutoff, schedule.get_caution_delay())
+        });
         let mut candidates = Vec::new();
         for (&rank, slot) in &slots.ranks {
             let Some(&(block_id, ref proposal)) = slot.get_proposal() else { continue };
             let header = &proposal.header;
             let is_fresh = match self.find_justification(&block_id) {
                 Some(Justification::Repeated) => false,
+                _ if self.lanes.caution.includes_fraud(&header.lanes) => continue,
                 Some(Justification::Fresh) if proposal.signer == header.proposer => true,
                 _ => continue,
             };

@@ -15,6 +15,7 @@ use dervanta_types::{
 use crate::aggregator::Aggregator;
 use crate::collector::Collector;
 use crate::environment::Environment;
+use crate::lane_store::LaneStore;
 use crate::proposer_batches::ProposerBatches;
 use crate::ranks::rank_proposers;
 use crate::roles::{EpochRoles, GroupRoles, VoteRoles};
@@ -32,7 +33,9 @@ pub(super) struct PendingBlock {
     arrival_time: Duration,
     /// The `is_chosen` of the last request for its segments.
     pub was_requested_as_chosen: Option<bool>,
-    /// The block, once its whole body is verified.
+    /// Whether the data path knows that the block has a certificate.
+    pub is_verification_waived: bool,
+    /// The block, once its whole body is present.
     pub block: Option<Block>,
 }
 
@@ -40,7 +43,14 @@ impl PendingBlock {
     pub fn new(env: &Environment, header: Arc<Header>, sender: Option<ValidatorId>) -> Self {
         let wait = env.clock.get_time_until(header.timestamp_ms).min(env.timing.clock_tolerance);
         let arrival_time = env.clock.get_time() + wait;
-        Self { header, sender, arrival_time, was_requested_as_chosen: None, block: None }
+        Self {
+            header,
+            sender,
+            arrival_time,
+            was_requested_as_chosen: None,
+            is_verification_waived: false,
+            block: None,
+        }
     }
 }
 
@@ -164,6 +174,11 @@ impl Round {
         self.blocks.get(block_id).map(|pending| &pending.header)
     }
 
+    /// Returns whether the block is known, and names a batch for which a fraud proof holds.
+    pub fn includes_fraud(&self, lanes: &LaneStore, block_id: &BlockId) -> bool {
+        self.get_header(block_id).is_some_and(|header| lanes.caution.includes_fraud(&header.lanes))
+    }
+
     /// Returns whether the node has verified exactly this commit `certificate` of the parent.
     pub fn has_parent_certificate(&self, certificate: &Certificate) -> bool {
         let held = self.blocks.values().map(|pending| &pending.header.parent_certificate);
@@ -250,9 +265,11 @@ impl Round {
     }
 
     /// Starts the view that `finality` has reached, and frees what only earlier views needed.
-    pub fn start_view(&mut self, env: &mut Environment, safety: &SafetyState) {
+    pub fn start_view(&mut self, env: &mut Environment, safety: &SafetyState, lanes: &LaneStore) {
         let safety = safety.get_height(self.height);
         let Some(mut selection) = self.selection.take() else { return };
+        // The next view must not carry a block that has ended this one.
+        selection.slots.notarizations.retain(|held| !self.includes_fraud(lanes, &held.block_id));
         selection.slots =
             self.create_slots(env, &selection.randomness, &safety.finality, Some(&selection.slots));
         let carried_id = selection.slots.carried_id;

@@ -64,6 +64,7 @@ impl Replica {
                 slots.ranks.iter().filter(|(rank, _)| slots.notary.has_signed(**rank));
             let proposals = signed_slots.filter_map(|(_, slot)| slot.get_proposal());
             let block_ids = proposals.map(|&(block_id, _)| block_id).chain(slots.carried_id);
+            let block_ids = block_ids.filter(|block_id| !self.is_block_fraudulent(block_id));
             subjects.extend(block_ids.map(|id| Subject::Notarization(height, slots.view, id)));
         }
         subjects

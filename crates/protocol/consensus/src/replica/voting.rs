@@ -13,9 +13,13 @@ use super::dispatch::Verdict;
 use super::ranking::Ranking;
 use super::round::{Round, Selection};
 use crate::roles::SenderClass;
+use crate::row_sums::RowReport;
 use crate::safety::HeightSafety;
 use crate::slots::Slots;
-use crate::{Action, Artifact, Grid, GroupSignature, Message, Notarization, SafetyRecord, backoff};
+use crate::{
+    Action, Artifact, Grid, GroupSignature, HeightContext, Message, Notarization, SafetyRecord,
+    backoff,
+};
 
 /// Returns whether a certificate of `vote` would still advance the height: a prepare or skip in
 /// the current view, or a commit in the view that has just ended.
@@ -61,9 +65,7 @@ impl Replica {
         }
         for block_id in block_ids {
             let vote = self.get_height_safety().finality.decide_prepare(block_id);
-            if vote.is_some()
-                && self.is_block_signable(&block_id)
-                && self.assemble_block(&block_id).is_some()
+            if vote.is_some() && self.is_block_signable(&block_id) && self.is_block_ready(&block_id)
             {
                 self.store_block(block_id);
                 self.cast_vote(vote);
@@ -126,7 +128,9 @@ impl Replica {
                 let signature = env.signer.sign_vote(round.context.parent.version, &message);
                 env.send_message(&aggregators, Message::Vote(vote, signature));
                 let columns = Bitmap::from_iter(direct_column);
-                env.send_message(&collectors, Message::RowAggregate { vote, columns, signature });
+                let shard_signatures = Vec::new();
+                let sum = Message::RowAggregate { vote, columns, signature, shard_signatures };
+                env.send_message(&collectors, sum);
             }
         }
     }
@@ -156,19 +160,18 @@ impl Replica {
             is_vote_plausible(&selection.slots, safety, now, vote)
                 || (vote.kind == VoteKind::Skip && 2 * voter_count > row_length)
         };
-        let (validators, roles) = (&round.context.validators, &selection.vote_roles);
-        round.aggregator.send_aggregates(&mut self.env, validators, roles, is_plausible);
+        let (context, roles) = (&round.context, &selection.vote_roles);
+        round.aggregator.send_aggregates(&mut self.env, context, roles, is_plausible);
     }
 
     pub(super) fn handle_row_aggregate(
         &mut self,
         peer: ValidatorId,
         vote: Vote,
-        columns: &Bitmap,
-        signature: BlsSignature,
+        report: &RowReport,
     ) {
         let Round { collector, context, selection, height, .. } = &mut self.round;
-        let (env, validators) = (&mut self.env, &context.validators);
+        let env = &mut self.env;
         let is_waiting = self.volunteers.expects_volunteers(env);
         if let Some(Selection { vote_roles, .. }) = selection
             && (vote_roles.collectors.contains(env.local_id)
@@ -177,15 +180,7 @@ impl Replica {
             && let Some(class) = vote_roles.classify_sender(peer)
             && (class != SenderClass::Unselected || is_waiting)
         {
-            let sender = (peer, class);
-            collector.add_aggregate(
-                env,
-                validators,
-                sender,
-                (vote, is_waiting),
-                columns,
-                signature,
-            );
+            collector.add_aggregate(env, context, (peer, class), (vote, is_waiting), report);
         }
     }
 
@@ -198,19 +193,12 @@ impl Replica {
         else {
             return;
         };
-        let get_min_signer_count = |vote: &Vote| match context.get_block_to_notarize(vote) {
-            _ if is_stalled => 0,
-            Some(block_id) if !slots.is_notarized(&block_id) => usize::MAX,
-            _ => context.validators.get_quorum(),
+        let is_due = |vote: &Vote| {
+            context.get_block_to_notarize(vote).is_none_or(|id| slots.is_notarized(&id))
         };
         let (safety, now) = (self.safety.get_height(*height), self.env.clock.get_time());
         let is_plausible = |vote: &Vote| is_vote_plausible(slots, safety, now, vote);
-        let job = collector.start_search(
-            &self.env,
-            &context.validators,
-            get_min_signer_count,
-            is_plausible,
-        );
+        let job = collector.start_search(&self.env, context, is_stalled, is_due, is_plausible);
         self.env.actions.extend(job.map(Action::SearchAggregates));
     }
 
@@ -226,9 +214,7 @@ impl Replica {
                 Some(selection.slots.find_notarization(&block_id).map(|held| held.signature))
             };
             let is_due = |vote: &Vote| find_notarization(vote) != Some(None);
-            let Some(certificate) =
-                collector.poll_certificate(&self.env, &context.validators, is_due)
-            else {
+            let Some(certificate) = collector.poll_certificate(&self.env, context, is_due) else {
                 return;
             };
             let notarization = find_notarization(&certificate.vote).flatten();
@@ -261,18 +247,25 @@ impl Replica {
     ) -> bool {
         let (Vote { height, view, .. }, chain_id) = (certificate.vote, &self.env.chain_id);
         let Round { context, selection, .. } = &self.round;
-        let validators = &context.validators;
+        let (validators, shards) = (&context.validators, Some(&*context.shards));
+        let verify_with =
+            |other| validators.verify_certificate_with(chain_id, shards, certificate, other);
         match (context.get_block_to_notarize(&certificate.vote), notarization, selection) {
-            (None, None, _) => validators.verify_certificate(chain_id, certificate),
+            (None, None, _) => verify_with(None),
             (Some(block_id), Some(signature), Some(Selection { slots, group_roles, .. })) => {
                 if slots.notarizations.contains(&Notarization { height, view, block_id, signature })
                 {
-                    return validators.verify_certificate(chain_id, certificate);
+                    return verify_with(None);
                 }
                 let message = compute_notarization_message(chain_id, height, view, &block_id);
                 let notarization =
                     GroupSignature { keys: &*group_roles.group.keys, message, signature };
-                validators.verify_certificate_with(chain_id, certificate, &notarization)
+                validators.verify_certificate_with(
+                    chain_id,
+                    shards,
+                    certificate,
+                    Some(&notarization),
+                )
             }
             _ => false,
         }
@@ -284,7 +277,17 @@ impl Replica {
         certificate: Certificate,
         notarization: Option<BlsSignature>,
     ) {
-        let local_position = self.round.context.validators.get_position(self.env.local_id);
+        let HeightContext { validators, shards, .. } = &self.round.context;
+        assert!(
+            validators.are_signers_sufficient(
+                Some(shards),
+                &certificate.vote,
+                &certificate.signers
+            ),
+            "the certificate of {:?} has too few signers",
+            certificate.vote,
+        );
+        let local_position = validators.get_position(self.env.local_id);
         if local_position.is_some_and(|position| certificate.signers.contains(position))
             && (self.fence.is_rollback_evidence(self.round.height)
                 || (!self.fence.is_final() && self.safety.lacks_vote(&certificate.vote)))
@@ -304,7 +307,7 @@ impl Replica {
         round.collector.retain_votes(|vote| is_vote_needed(safety, vote));
         round.vote_retries.retain(|vote, _| is_vote_needed(safety, vote));
         if safety.finality.get_view() != old_view {
-            round.start_view(&mut self.env, &self.safety);
+            round.start_view(&mut self.env, &self.safety, &self.lanes);
             self.replay_deferred_messages();
         }
     }

@@ -19,7 +19,10 @@ fn collector_checks_one_invalid_aggregate_for_each_faulty_aggregator() {
         let vote = create_vote(VoteKind::Commit(BlockId([index; 32])));
         let (columns, signature) =
             ((0..ROW_LENGTH as usize).collect(), sign_vote(sender, vote.kind));
-        host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
+        host.deliver_message(
+            sender,
+            Message::RowAggregate { vote, columns, signature, shard_signatures: vec![] },
+        );
     }
     let actions = host.run_searches(Duration::ZERO);
     let ban_count = actions.iter().filter(|held| matches!(held, Action::BanPeer { .. })).count();
@@ -44,7 +47,10 @@ fn stalled_collector_reports_no_signer_of_an_invalid_aggregate_below_the_quorum(
     for (sender, columns) in [(correct_id, column..column + 1), (faulty_id, 0..ROW_LENGTH as usize)]
     {
         let (columns, signature) = (columns.collect(), sign_vote(sender, vote.kind));
-        host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
+        host.deliver_message(
+            sender,
+            Message::RowAggregate { vote, columns, signature, shard_signatures: vec![] },
+        );
     }
     while !host.get_progress().is_stalled {
         host.run_searches(Duration::from_secs(1));

@@ -15,6 +15,8 @@ mod responses;
 mod restart;
 mod retries;
 mod roles;
+mod shard_sums;
+mod shard_votes;
 mod shares;
 mod split_view;
 mod stall;

@@ -97,6 +97,16 @@ pub fn list_distant_peers(id: ValidatorId) -> Vec<ValidatorId> {
     list_validators().into_iter().filter(is_distant).collect()
 }
 
+/// Returns the shard of `id` among eight. Each row has five validators of each.
+pub fn get_shard(id: ValidatorId) -> usize {
+    (id.0 / ROW_LENGTH % 8) as usize
+}
+
+pub fn add_shards(context: &mut HeightContext) {
+    let indices = list_validators().into_iter().map(|id| get_shard(id) as u8);
+    context.shards = Arc::new(Shards::from_indices(indices.collect()));
+}
+
 pub fn create_vote(kind: VoteKind) -> Vote {
     Vote { height: Height(1), view: View(0), kind }
 }
@@ -153,6 +163,11 @@ impl Host {
     /// Returns a replica that holds the beacon and is connected to every validator.
     pub fn new(local_id: ValidatorId) -> Self {
         Self::start_after(local_id, Height(0))
+    }
+
+    /// Like [`Self::new`], with the shards of [`get_shard`].
+    pub fn start_sharded(local_id: ValidatorId) -> Self {
+        Self::start_with(local_id, add_shards)
     }
 
     /// Like [`Self::new`], for a node that has loaded the blocks up to `parent_height`.
@@ -282,17 +297,24 @@ impl Host {
     }
 
     pub fn deliver_batches(&mut self, batches: &[Arc<LaneBatch>]) {
+        self.deliver_slices(batches, SliceSet::ALL);
+    }
+
+    /// Reports that the data path has verified `slices` of each of `batches`.
+    pub fn deliver_slices(&mut self, batches: &[Arc<LaneBatch>], slices: SliceSet) {
         for batch in batches {
-            self.deliver_input(Input::Lane(LaneEvent::BatchVerified(
-                batch.header.compute_id(),
-                batch.clone(),
-            )));
+            let event = LaneEvent::BatchVerified(batch.header.compute_id(), batch.clone(), slices);
+            self.deliver_input(Input::Lane(event));
         }
     }
 
-    pub fn poll_after(&mut self, delay: Duration) -> Vec<Action> {
+    pub fn advance_time(&mut self, delay: Duration) {
         self.now.monotonic += delay;
         self.now.unix_ms = (self.now.monotonic + self.wall_clock_offset).as_millis() as u64;
+    }
+
+    pub fn poll_after(&mut self, delay: Duration) -> Vec<Action> {
+        self.advance_time(delay);
         self.replica.poll_actions(self.now)
     }
 

@@ -50,7 +50,10 @@ fn deliver_sum(host: &mut Host, sender: ValidatorId, columns: Range<u32>) {
     let positions = columns.clone().map(|column| get_id(sender.0 % ROW_LENGTH, column).to_index());
     let signature = create_set_keys().sign_votes(positions, &vote.compute_message(&CHAIN_ID));
     let columns = columns.map(|column| column as usize).collect();
-    host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
+    host.deliver_message(
+        sender,
+        Message::RowAggregate { vote, columns, signature, shard_signatures: vec![] },
+    );
 }
 
 fn deliver_direct_votes(host: &mut Host, row: u32, columns: Range<u32>) {
@@ -99,7 +102,10 @@ fn count_costs_of_forgeries(list_columns: fn(usize) -> Range<usize>) -> (usize, 
             (create_vote(VoteKind::Skip), sign_vote(ValidatorId(0), VoteKind::Skip));
         for columns in [list_columns(column), column..column + 1] {
             let columns = columns.collect();
-            host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
+            host.deliver_message(
+                sender,
+                Message::RowAggregate { vote, columns, signature, shard_signatures: vec![] },
+            );
         }
     }
     let mut actions = host.run_searches(STALL_TIMEOUT);

@@ -107,7 +107,10 @@ fn invalid_sums_of_unselected_aggregators_do_not_delay_a_collector() {
     for peer in (0..faulty_count).map(ValidatorId) {
         let (vote, signature) = (create_vote(VoteKind::Skip), sign_vote(peer, VoteKind::Skip));
         let columns = (0..ROW_LENGTH as usize).collect();
-        host.deliver_message(peer, Message::RowAggregate { vote, columns, signature });
+        host.deliver_message(
+            peer,
+            Message::RowAggregate { vote, columns, signature, shard_signatures: vec![] },
+        );
     }
     host.poll_after(Duration::ZERO);
     let pairing_count = (get_pairing_count() - initial_count) as u32;
@@ -133,7 +136,10 @@ fn count_pairings_in_flood(is_sender: impl Fn(ValidatorId, &Recipients) -> bool)
             {
                 let (vote, signature) = (create_vote(kind), sign_vote(sender, kind));
                 let columns = (0..ROW_LENGTH as usize).collect();
-                host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
+                host.deliver_message(
+                    sender,
+                    Message::RowAggregate { vote, columns, signature, shard_signatures: vec![] },
+                );
             }
         } else if is_sender(sender, &get_vote_roles(sender).aggregators) {
             let (vote, columns) = (create_vote(real_kind), FAULTY_COLUMN_COUNT..ROW_LENGTH);
@@ -141,7 +147,10 @@ fn count_pairings_in_flood(is_sender: impl Fn(ValidatorId, &Recipients) -> bool)
             let signature = keys
                 .sign_votes(columns.clone().map(get_position), &vote.compute_message(&CHAIN_ID));
             let columns = columns.map(|column| column as usize).collect();
-            host.deliver_message(sender, Message::RowAggregate { vote, columns, signature });
+            host.deliver_message(
+                sender,
+                Message::RowAggregate { vote, columns, signature, shard_signatures: vec![] },
+            );
         }
     }
     let mut actions = host.poll_after(Duration::ZERO);

@@ -11,6 +11,7 @@
 
 mod progress;
 mod search;
+mod shards;
 mod validator;
 mod votes;
 

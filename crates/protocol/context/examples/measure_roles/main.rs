@@ -164,7 +164,12 @@ impl Benchmark {
             let columns = (0..self.grid.iter_row(row).len()).collect();
             let invalid_reports = [(
                 Duration::ZERO,
-                Message::RowAggregate { vote: PREPARE, columns, signature: self.beacon },
+                Message::RowAggregate {
+                    vote: PREPARE,
+                    columns,
+                    signature: self.beacon,
+                    shard_signatures: vec![],
+                },
             )];
             for &id in aggregators.get_primary_ids() {
                 let reports = match scenario.get_behaviour(id) {

@@ -134,6 +134,21 @@ impl KeySet {
             .is_some_and(|claim| claim.verify_alone())
     }
 
+    /// Performs [`Self::verify_aggregate`] on each of `sums`, with one pairing check. Unlike in a
+    /// check of their total, the errors of two cannot cancel.
+    #[must_use]
+    pub fn verify_aggregates(
+        &self,
+        scheme: VoteScheme,
+        sums: &[(Vec<usize>, BlsSignature)],
+        message: &[u8],
+    ) -> bool {
+        let claims = sums.iter().map(|sum| self.decode_aggregate(scheme, &sum.0, message, &sum.1));
+        claims
+            .collect::<Option<Vec<_>>>()
+            .is_some_and(|claims| SignatureClaim::verify_each(&claims))
+    }
+
     /// Returns the claim that [`Self::verify_aggregate`] checks, unless an argument is malformed.
     pub fn decode_aggregate(
         &self,

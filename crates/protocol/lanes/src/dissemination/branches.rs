@@ -26,6 +26,8 @@ pub(super) struct Fetch {
     start_time: Option<Duration>,
     /// Whether correct members have signed the block. Other proposals cannot use up its capacity.
     is_chosen: bool,
+    /// Whether the block has a certificate, so that every shard has verified its part.
+    is_certified: bool,
 }
 
 impl Dissemination {
@@ -51,6 +53,12 @@ impl Dissemination {
                 fetch.holders.push(holder);
             }
         }
+    }
+
+    /// Has the batches of a certified block's `segment` reported once they are stored.
+    pub fn waive_verification(&mut self, env: &mut Environment, segment: LaneSegment) {
+        self.fetch_segment(env, segment, &[], true);
+        self.fetches.entry(segment).and_modify(|fetch| fetch.is_certified = true);
     }
 
     /// Stores batches whose signatures the node checked before a restart.
@@ -83,6 +91,9 @@ impl Dissemination {
             let Some(log) = self.logs.get_mut(&segment.term) else { continue };
             match log.trace_segment(&segment) {
                 Trace::Complete(ids) => {
+                    if fetch.is_certified {
+                        log.waive_verification(&ids);
+                    }
                     log.queue_segment(&segment, ids);
                     if let Some(start_time) = fetch.start_time {
                         env.capacity.record_download(&segment, env.get_time() - start_time);

@@ -2,6 +2,7 @@
 
 mod branches;
 mod deferred_responses;
+mod fraud_proofs;
 mod probe;
 mod pull;
 mod regions;
@@ -19,10 +20,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dervanta_overlay::{BanCause, is_guest};
-use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId, ValidatorId};
+use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, SliceSet, TermId, ValidatorId};
 
 use self::branches::Fetch;
 use self::deferred_responses::DeferredResponses;
+use self::fraud_proofs::FraudProofs;
 use self::probe::Probe;
 use self::pull::{Position, Puller};
 
@@ -35,7 +37,7 @@ use self::tree::Trees;
 use self::upload_budget::UploadBudget;
 use self::verifier::Verifier;
 use crate::environment::{Environment, UploadClass};
-use crate::{Content, Message, TermTip};
+use crate::{BatchVerdict, Content, Message, TermTip};
 
 /// A node requests or decodes at most this many batches beyond those that it has announced.
 const MAX_LOOKAHEAD_COUNT: u32 = 16;
@@ -49,11 +51,14 @@ pub(crate) enum Report {
     Verified {
         id: LaneBatchId,
         batch: Arc<LaneBatch>,
+        slices: SliceSet,
     },
     /// A batch has extended the term's main branch. Its verification may be much later.
     Announced(Arc<LaneBatch>),
     /// The batch with this sequence number holds an invalid entry.
     Invalid(TermId, u32),
+    /// Replaces the sequence number of the term's first batch for which a fraud proof holds.
+    FraudProven(TermId, Option<u32>),
     /// The term's batches are not one chain. Other nodes may not know that.
     BranchEnded(TermId),
     /// The node has passed on a proof.
@@ -76,6 +81,7 @@ pub(crate) struct Dissemination {
     stripes: StripeCollector,
     fetches: BTreeMap<LaneSegment, Fetch>,
     early_tickets: tickets::EarlyTickets,
+    fraud_proofs: FraudProofs,
     budget: UploadBudget,
     deferred_responses: DeferredResponses,
     pub verifier: Verifier,
@@ -95,6 +101,7 @@ impl Dissemination {
             stripes: StripeCollector::default(),
             fetches: BTreeMap::new(),
             early_tickets: BTreeMap::new(),
+            fraud_proofs: FraudProofs::default(),
             budget: UploadBudget::new(env),
             deferred_responses: DeferredResponses::default(),
             verifier: Verifier::default(),
@@ -122,6 +129,7 @@ impl Dissemination {
         };
         self.puller.retain_positions(env, is_pending);
         self.stripes.retain_positions(is_pending);
+        self.prune_fraud_proofs(env);
         self.poll_early_tickets(env);
     }
 
@@ -161,8 +169,9 @@ impl Dissemination {
         self.verifier.is_blocking(env)
     }
 
-    pub fn finish_verification(&mut self, verdicts: &[bool]) {
-        self.verifier.finish_verification(&mut self.logs, verdicts, &mut self.reports);
+    pub fn finish_verification(&mut self, env: &Environment, verdicts: &[BatchVerdict]) {
+        let proofs = self.verifier.finish_verification(&mut self.logs, verdicts, &mut self.reports);
+        proofs.into_iter().for_each(|proof| self.add_fraud_claim(env, None, proof));
     }
 
     pub fn handle_message(&mut self, env: &mut Environment, peer: ValidatorId, message: Message) {
@@ -192,6 +201,9 @@ impl Dissemination {
             Content::StandbyTicket(term, ticket) if env.is_neighbour(peer) => {
                 self.handle_ticket(env, peer, term, ticket);
             }
+            Content::FraudProof(proof) if env.is_neighbour(peer) => {
+                self.add_fraud_claim(env, Some(peer), proof);
+            }
             _ => {}
         }
         if env.is_neighbour(peer) {
@@ -212,6 +224,7 @@ impl Dissemination {
             self.serve_batches(env, peer, vec![batch]);
         }
         self.poll_fetches(env);
+        self.start_proof_check(env);
         for (peer, (term, sequence)) in self.puller.poll_requests(env, &self.trees) {
             self.send_message(env, &[peer], Content::BatchRequest(term, sequence));
         }

@@ -1,13 +1,13 @@
 //! The batches of one term, from their arrival until a block after the one that makes them final.
 //!
 //! A batch is *stored* once its signature is checked, *announced* once it extends the main branch,
-//! and *reported* once its entries and those of its predecessors are verified.
+//! and *reported* once the node's slices of it and of its predecessors are verified.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use dervanta_overlay::TokenBucket;
-use dervanta_types::{LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, Term};
+use dervanta_types::{LaneBatch, LaneBatchHeader, LaneBatchId, LaneSegment, SliceSet, Term};
 use foldhash::HashMap;
 
 use super::{MAX_LOOKAHEAD_COUNT, Report};
@@ -25,7 +25,9 @@ enum Verification {
     /// The verdict can change with the state, so the next block makes it due again.
     Failed,
     DueAgain,
-    Passed,
+    Passed(SliceSet),
+    /// A block with a certificate holds the batch.
+    Waived,
     Reported,
 }
 
@@ -74,6 +76,8 @@ pub(super) struct TermLog {
     pub has_equivocated: bool,
     /// Whether the node has passed on a proof of that.
     pub has_evidence: bool,
+    /// The sequence number from which a fraud proof stops the verification and the reports.
+    fraud_sequence: Option<u32>,
     /// The number of batches that the local producer has signed in the term.
     pub published_count: u32,
     batches: HashMap<LaneBatchId, StoredBatch>,
@@ -105,6 +109,7 @@ impl TermLog {
             term,
             has_equivocated: false,
             has_evidence: false,
+            fraud_sequence: None,
             published_count: 0,
             batches: HashMap::default(),
             main_branch: BTreeMap::new(),
@@ -192,7 +197,8 @@ impl TermLog {
             self.end_sequence = self.end_sequence.max(batch.header.sequence.saturating_add(1));
             self.pending_bytes += batch.header.get_weight() as usize;
             self.total_bytes += batch.header.get_weight() as usize;
-            let verification = if is_verified { Verification::Passed } else { Verification::Due };
+            let verification =
+                if is_verified { Verification::Passed(SliceSet::ALL) } else { Verification::Due };
             self.batches.insert(id, StoredBatch { batch, verification });
         }
     }
@@ -249,6 +255,21 @@ impl TermLog {
         ids.into_iter().for_each(|id| self.queue_report(id));
     }
 
+    /// Lets the stored batches `ids` be reported without a verification.
+    pub fn waive_verification(&mut self, ids: &[LaneBatchId]) {
+        for id in ids {
+            if let Some(stored) = self.batches.get_mut(id)
+                && !matches!(stored.verification, Verification::Reported)
+            {
+                (stored.verification, self.has_changed) = (Verification::Waived, true);
+            }
+        }
+    }
+
+    pub fn set_fraud_sequence(&mut self, sequence: Option<u32>) {
+        (self.fraud_sequence, self.has_changed) = (sequence, true);
+    }
+
     /// Returns the end of the sequence numbers that the node verifies in this height.
     fn find_verifiable_end(&self, env: &Environment) -> u32 {
         let Some(max_weight) = env.max_verified_weight else { return u32::MAX };
@@ -271,16 +292,22 @@ impl TermLog {
         }
     }
 
-    /// If `has_tip_advanced` during the verification, a failure can stem from the earlier state.
-    pub fn finish_verification(&mut self, id: LaneBatchId, is_valid: bool, has_tip_advanced: bool) {
+    /// Takes the `valid_slices` of a batch, or `None` if it is invalid. If `has_tip_advanced` during
+    /// the verification, a failure can stem from the earlier state.
+    pub fn finish_verification(
+        &mut self,
+        id: LaneBatchId,
+        valid_slices: Option<SliceSet>,
+        has_tip_advanced: bool,
+    ) {
         self.has_changed = true;
         if let Some(stored) = self.batches.get_mut(&id)
-            && !matches!(stored.verification, Verification::Reported)
+            && !matches!(stored.verification, Verification::Waived | Verification::Reported)
         {
-            stored.verification = match (is_valid, has_tip_advanced) {
-                (true, _) => Verification::Passed,
-                (false, true) => Verification::DueAgain,
-                (false, false) => Verification::Failed,
+            stored.verification = match (valid_slices, has_tip_advanced) {
+                (Some(slices), _) => Verification::Passed(slices),
+                (None, true) => Verification::DueAgain,
+                (None, false) => Verification::Failed,
             };
         }
     }
@@ -289,7 +316,8 @@ impl TermLog {
     /// work on its branch.
     pub fn list_due_batches(&self, env: &Environment) -> Vec<(LaneBatchId, Arc<LaneBatch>)> {
         let (mut due_batches, mut previous_id) = (Vec::new(), None);
-        let end_sequence = self.find_verifiable_end(env);
+        let end_sequence =
+            self.find_verifiable_end(env).min(self.fraud_sequence.unwrap_or(u32::MAX));
         for &id in &self.unreported_ids {
             let StoredBatch { batch, verification } = &self.batches[&id];
             if !matches!(verification, Verification::Failed)
@@ -314,17 +342,25 @@ impl TermLog {
         let mut unreported_ids = std::mem::take(&mut self.unreported_ids);
         unreported_ids.retain(|&id| {
             let StoredBatch { batch, verification } = &self.batches[&id];
-            let is_ready = (matches!(verification, Verification::Passed)
-                || batch.payload.is_empty())
-                && batch.header.check_height <= env.tip.height
-                && self.is_next(&batch.header);
-            if is_ready {
-                reports.push(Report::Verified { id, batch: batch.clone() });
+            let slices = match verification {
+                Verification::Waived => Some(SliceSet::NONE),
+                _ if self.fraud_sequence.is_some_and(|first| batch.header.sequence >= first) => {
+                    None
+                }
+                _ if batch.payload.is_empty() => Some(SliceSet::ALL),
+                Verification::Passed(slices) => Some(*slices),
+                _ => None,
+            };
+            let slices = slices.filter(|_| {
+                batch.header.check_height <= env.tip.height && self.is_next(&batch.header)
+            });
+            if let Some(slices) = slices {
+                reports.push(Report::Verified { id, batch: batch.clone(), slices });
                 self.batches
                     .entry(id)
                     .and_modify(|stored| stored.verification = Verification::Reported);
             }
-            !is_ready
+            slices.is_none()
         });
         // A reported batch can be the predecessor of one that precedes it in the list.
         self.has_changed = reports.len() > report_count;

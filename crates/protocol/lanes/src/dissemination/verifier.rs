@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, TermId};
+use dervanta_types::{LaneBatch, LaneBatchId, LaneSegment, SliceSet, TermId};
 
 use super::Report;
 use super::term_log::{DueSummary, TermLog};
 use crate::environment::Environment;
 use crate::limits::INCLUSION_DELAY_COUNT;
-use crate::{Action, LaneEvent};
+use crate::{Action, BatchVerdict, FraudProof, LaneEvent};
 
 /// More signatures in one verification save nothing.
 const TARGET_ENTRY_COUNT: usize = 4096;
@@ -31,6 +31,8 @@ enum RoundPhase {
 pub(crate) struct Verifier {
     /// The batches of the verification in progress.
     active_ids: Vec<(TermId, LaneBatchId)>,
+    /// The slices of that verification.
+    active_slices: SliceSet,
     /// Whether the tip has advanced since the start of the verification in progress.
     has_tip_advanced: bool,
     /// When the oldest of the batches that await a verification became due.
@@ -86,6 +88,10 @@ impl Verifier {
         if summary.is_awaited {
             deadline = deadline.min(due_time + env.get_max_entry_deferral());
         }
+        // A cautious proposer takes the absence of a fraud proof for a verdict.
+        if env.has_shards() {
+            deadline = deadline.min(due_time + env.limits.delay / 2);
+        }
         let is_all_due =
             summary.entry_count >= TARGET_ENTRY_COUNT || env.clock.has_reached(deadline);
         let is_vote_waiting = self.phase == RoundPhase::Assembling
@@ -126,8 +132,8 @@ impl Verifier {
         if now > due_time + 2 * short_delay {
             self.blocking_deadline = now + env.limits.delay / 10;
         }
-        self.has_tip_advanced = false;
-        env.actions.push(Action::VerifyBatches(batches));
+        (self.has_tip_advanced, self.active_slices) = (false, env.tip.slices);
+        env.actions.push(Action::VerifyBatches(batches, self.active_slices));
     }
 
     /// Returns until when the batches that are due from `due_time` may wait, unless a proposal names
@@ -227,23 +233,29 @@ impl Verifier {
         (self.phase, self.is_unranked) = (RoundPhase::Voting, true);
     }
 
+    /// Applies the `verdicts` of the verification in progress, and returns the invalid entries.
     pub(super) fn finish_verification(
         &mut self,
         logs: &mut BTreeMap<TermId, TermLog>,
-        verdicts: &[bool],
+        verdicts: &[BatchVerdict],
         reports: &mut Vec<Report>,
-    ) {
-        for ((term, id), &is_valid) in self.active_ids.drain(..).zip(verdicts) {
-            if let Some(log) = logs.get_mut(&term) {
-                log.finish_verification(id, is_valid, self.has_tip_advanced);
-                let invalid_batch = log.get_batch(&id).filter(|_| !is_valid);
-                reports.extend(
-                    invalid_batch.map(|batch| Report::Invalid(term, batch.header.sequence)),
-                );
+    ) -> Vec<FraudProof> {
+        let mut proofs = Vec::new();
+        for ((term, batch_id), &verdict) in self.active_ids.drain(..).zip(verdicts) {
+            let Some(log) = logs.get_mut(&term) else { continue };
+            let valid_slices = verdict.is_ok().then_some(self.active_slices);
+            log.finish_verification(batch_id, valid_slices, self.has_tip_advanced);
+            if let (Err(entry_index), Some(batch)) = (verdict, log.get_batch(&batch_id)) {
+                reports.push(Report::Invalid(term, batch.header.sequence));
+                // The term's first is the one that counts, and later ones would displace its claim.
+                if proofs.iter().all(|proof: &FraudProof| proof.term != term) {
+                    proofs.push(FraudProof { term, batch_id, entry_index });
+                }
             }
         }
         self.blocking_deadline = Duration::ZERO;
         self.busy_time.take_if(|_| self.due_time.is_none());
+        proofs
     }
 
     /// Returns whether old batches are about to be reported. They probably hold what a client has

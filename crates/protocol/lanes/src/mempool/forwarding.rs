@@ -233,6 +233,7 @@ mod tests {
             segments: Vec::new(),
             parameters: Parameters::default(),
             local_id: ValidatorId(0),
+            slices: dervanta_types::SliceSet::ALL,
             schedule: LaneSchedule::default(),
             topology: Arc::new(Topology::new(members)),
             keys: Arc::new(UnusedKeys),

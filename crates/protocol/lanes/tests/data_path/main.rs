@@ -8,6 +8,7 @@ mod corrupted_copies;
 mod dissemination;
 mod faulty_capacity;
 mod faulty_producers;
+mod fraud_proofs;
 mod incidents;
 mod key_changes;
 mod large_sets;

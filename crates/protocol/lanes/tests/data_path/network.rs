@@ -68,6 +68,12 @@ pub struct Network {
     /// Whether a block holds at most `max_block_bytes`.
     pub has_block_limit: bool,
     first_weighted_height: Height,
+    /// Node `i` is in shard `i % shard_count`.
+    shard_count: usize,
+    /// Number of fraud proofs that all nodes have sent.
+    pub fraud_proof_count: usize,
+    /// Height of the block in which the senders of forged entries change their keys.
+    pub key_change_height: Height,
     /// The entries that their first node has refused.
     pub refused_ids: HashSet<TransactionId>,
     /// Added to the wall clocks. Past the end of a round, nodes verify each batch on arrival.
@@ -144,6 +150,9 @@ impl Network {
             has_replay_check: false,
             has_block_limit: false,
             first_weighted_height: Height(0),
+            shard_count: 1,
+            fraud_proof_count: 0,
+            key_change_height: Height(u64::MAX),
             refused_ids: HashSet::new(),
             clock_offset: Duration::ZERO,
             entry_verification_time: Duration::ZERO,
@@ -386,8 +395,32 @@ impl Network {
 
     pub fn set_first_weighted_height(&mut self, height: Height) {
         self.first_weighted_height = height;
+        self.execute_empty_block();
+    }
+
+    pub fn set_shard_count(&mut self, shard_count: usize) {
+        self.shard_count = shard_count;
+        self.execute_empty_block();
+    }
+
+    pub fn execute_empty_block(&mut self) {
         self.execute_block(Vec::new());
         self.run_for(SECOND);
+    }
+
+    /// Returns whether a batch can hold `entry`, whose signature is checked if it `is_assigned`.
+    fn verify_entry(&self, entry: &Entry, is_assigned: bool) -> bool {
+        let is_checked = is_assigned && self.height < self.key_change_height;
+        self.height >= self.sender_creation_height
+            && !(is_checked && check_entry(entry) == EntryVerdict::Forged)
+    }
+
+    /// Each entry has one signature.
+    fn verify_batch(&self, batch: &LaneBatch, slices: SliceSet) -> BatchVerdict {
+        batch.payload.iter_entries().enumerate().try_for_each(|(index, entry)| {
+            let is_assigned = slices.contains_signature(batch.header.sequence, index);
+            if self.verify_entry(&entry, is_assigned) { Ok(()) } else { Err(index as u32) }
+        })
     }
 
     fn create_tip(&self, local_id: ValidatorId) -> ChainTip {
@@ -403,6 +436,7 @@ impl Network {
             parameters: self.parameters.clone(),
             first_weighted_height: self.first_weighted_height,
             local_id,
+            slices: SliceSet::from_shard(local_id.to_index() % self.shard_count, self.shard_count),
             schedule: self.schedule.clone(),
             topology: self.topology.clone(),
             keys: Arc::new(ChangingKeys(IdentityKeys(local_id), self.height)),
@@ -590,13 +624,19 @@ impl Network {
                 peers.into_iter().for_each(|peer| self.connect_nodes(id, peer))
             }
             Action::BanPeer { peer, .. } => _ = node.banned_peers.insert(peer),
-            Action::VerifyBatches(batches) => {
-                let do_senders_exist = self.height >= self.sender_creation_height;
-                let verify_entry =
-                    |entry| do_senders_exist && check_entry(&entry) != EntryVerdict::Forged;
-                let verdicts =
-                    batches.iter().map(|batch| batch.payload.iter_entries().all(verify_entry));
+            Action::VerifyEntry(batch, index) => {
+                node.proof_check_count += 1;
+                let is_valid =
+                    self.verify_entry(&batch.payload.decode_entry_at(index as usize), true);
+                self.schedule_event(
+                    answer_time,
+                    Event::Input(id, Input::EntryVerified { is_valid }),
+                );
+            }
+            Action::VerifyBatches(batches, slices) => {
+                let verdicts = batches.iter().map(|batch| self.verify_batch(batch, slices));
                 let input = Input::BatchesVerified(verdicts.collect());
+                let node = self.nodes.get_mut(&id).unwrap();
                 node.verification_count += 1;
                 let entry_count: usize =
                     batches.iter().map(|batch| batch.payload.count_entries()).sum();
@@ -627,13 +667,14 @@ impl Network {
                 let event = Event::Input(id, Input::CandidateVerified { is_valid });
                 self.schedule_event(self.time + VERIFICATION_TIME, event);
             }
-            Action::Notify(LaneEvent::BatchVerified(batch_id, batch)) => {
+            Action::Notify(LaneEvent::BatchVerified(batch_id, batch, _)) => {
                 assert!(
                     node.batches.insert(batch_id, (self.time, batch)).is_none(),
                     "reported twice"
                 );
             }
             Action::Notify(LaneEvent::VerificationDeferred(_) | LaneEvent::Isolated(_)) => {}
+            Action::Notify(LaneEvent::FraudProven(_, sequence)) => node.fraud_sequence = sequence,
             Action::Notify(LaneEvent::Equivocated(term)) => _ = node.equivocated_terms.insert(term),
             Action::Notify(LaneEvent::ProposerBatch(_, batch)) => node.proposer_batch = Some(batch),
             Action::ReportEvidence(evidence) => node.evidence.push(*evidence),
@@ -644,6 +685,7 @@ impl Network {
     }
 
     fn send_message(&mut self, sender: ValidatorId, recipient: ValidatorId, message: &Message) {
+        self.fraud_proof_count += usize::from(matches!(message.content, Content::FraudProof(_)));
         let (size_bytes, is_cut) = (get_encoded_size(message), self.is_cut(sender, recipient));
         let node = self.nodes.get_mut(&sender).unwrap();
         let bit_time = Duration::from_micros(8 * size_bytes as u64);

@@ -183,6 +183,9 @@ pub struct Node {
     pub banned_peers: BTreeSet<ValidatorId>,
     pub admission_limit: Option<AdmissionLimit>,
     pub verification_count: usize,
+    pub proof_check_count: usize,
+    /// From the newest [`LaneEvent::FraudProven`](dervanta_lanes::LaneEvent::FraudProven) of any term.
+    pub fraud_sequence: Option<u32>,
 }
 
 impl Node {
@@ -211,6 +214,8 @@ impl Node {
             banned_peers: BTreeSet::new(),
             admission_limit: None,
             verification_count: 0,
+            proof_check_count: 0,
+            fraud_sequence: None,
         }
     }
 

@@ -26,7 +26,8 @@ impl Entry {
         get_encoded_size(self) + self.get_surcharge()
     }
 
-    pub(crate) fn count_signatures(&self) -> usize {
+    /// Returns the number of signatures, with the cosignatures.
+    pub fn count_signatures(&self) -> usize {
         match self {
             Self::Account(transaction) => 1 + transaction.cosignatures.len(),
             Self::Validator(_) => 1,

@@ -28,6 +28,7 @@ mod recovery;
 mod shards;
 mod sharing;
 mod signers;
+mod slices;
 mod slow_disk;
 mod stored_chains;
 mod support;

@@ -7,10 +7,10 @@ use dervanta_types::*;
 
 use crate::support::*;
 
-const NEW_KEY_INDEX: u32 = 50;
+pub const NEW_KEY_INDEX: u32 = 50;
 
 /// Signs `operation` of account 0 with `cosigners`, which all have the key at `key_index`.
-fn sign_group(
+pub fn sign_group(
     fixture: &Fixture,
     operation: Operation,
     cosigners: &[Cosigner],

@@ -73,6 +73,9 @@ fn needs_durable_log(action: &Action, local_id: ValidatorId) -> bool {
         | Action::Execute(_) => true,
         Action::Lane(
             LaneRequest::FetchSegments { .. }
+            | LaneRequest::WaiveVerification(_)
+            | LaneRequest::ReportFraud(_)
+            | LaneRequest::RelayFraudProof(_)
             | LaneRequest::DeferVerification(_)
             | LaneRequest::RestoreBatches(_)
             | LaneRequest::SetProposers { .. }
@@ -86,6 +89,7 @@ fn needs_durable_log(action: &Action, local_id: ValidatorId) -> bool {
         | Action::AppendSafetyRecord(_)
         | Action::SyncSafetyLog
         | Action::VerifyBatch { .. }
+        | Action::VerifySlices(_)
         | Action::CombineShares(_)
         | Action::SearchAggregates(_)
         | Action::PrepareExecution(_)

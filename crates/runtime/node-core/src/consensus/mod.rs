@@ -263,6 +263,7 @@ impl ConsensusDriver {
                 self.log_tracker.track_sync_request();
                 Output::SafetyLog(SafetyLogCommand::Sync(self.held_actions.request_sync()))
             }
+            Action::VerifySlices(request) => Output::Job(Job::VerifySlices(request)),
             Action::VerifyBatch { height, reference, batch } => {
                 Output::Job(Job::VerifyProposerBatch(height, reference, batch))
             }

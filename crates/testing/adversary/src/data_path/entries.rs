@@ -34,6 +34,8 @@ pub struct EntryFaults {
     padding_count: u128,
     /// The entries of the latest injection.
     injected_ids: BTreeSet<TransactionId>,
+    /// The forwarded entries whose signatures the node has changed, until the data path checks them.
+    corrupted_ids: BTreeSet<TransactionId>,
     /// The entries that the node's API has refused, until the data path checks them.
     refused_ids: BTreeSet<TransactionId>,
     /// For each entry of the check in progress, whether it is injected and whether the API refused it.
@@ -54,6 +56,9 @@ impl EntryFaults {
                     entries.clear();
                 }
                 entries.retain(|entry| !trigger_drop(env, entry));
+                for entry in entries.iter_mut().filter(|_| *target == env.tip.local_id) {
+                    self.corrupt_entry(env, entry);
+                }
             }
             Input::EntriesChecked(verdicts) => {
                 for (verdict, &(is_injected, was_refused)) in
@@ -74,6 +79,16 @@ impl EntryFaults {
         }
     }
 
+    /// Keeps the ID of an account's `entry`, so that a batch with it could hide the true one.
+    fn corrupt_entry(&mut self, env: &Environment, entry: &mut Entry) {
+        if let Entry::Account(transaction) = entry
+            && env.control.trigger_action(Behaviour::CorruptCopies)
+        {
+            transaction.signature.0[40] ^= 1;
+            self.corrupted_ids.insert(transaction.body.compute_id(&env.chain_id));
+        }
+    }
+
     pub fn add_refused_id(&mut self, id: TransactionId) {
         self.refused_ids.insert(id);
     }
@@ -81,7 +96,12 @@ impl EntryFaults {
     pub fn start_check(&mut self, entries: &[(TransactionId, Entry)]) {
         self.check_flags = entries
             .iter()
-            .map(|(id, _)| (self.injected_ids.contains(id), self.refused_ids.remove(id)))
+            .map(|(id, _)| {
+                (
+                    self.injected_ids.contains(id) | self.corrupted_ids.remove(id),
+                    self.refused_ids.remove(id),
+                )
+            })
             .collect();
     }
 

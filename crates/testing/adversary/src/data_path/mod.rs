@@ -2,6 +2,7 @@
 
 mod entries;
 mod producer;
+mod verdicts;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -79,6 +80,7 @@ impl DataPathAdversary {
     /// Returns what the data path receives instead of `input`.
     pub fn filter_input(&mut self, mut input: Input) -> Input {
         self.entries.filter_input(&self.env, &mut input);
+        verdicts::filter_input(&self.env, &mut input);
         match &input {
             Input::Executed { tip, .. } => self.env.tip = ChainTip::clone(tip),
             Input::LinkChanged { peer, is_connected: true } => {
@@ -110,8 +112,9 @@ impl DataPathAdversary {
         self.env.clock.clear_deadlines();
         for action in &actions {
             match action {
-                Action::Notify(LaneEvent::BatchVerified(_, batch)) => {
-                    self.producer.add_batch(&self.env, batch)
+                Action::Notify(LaneEvent::BatchVerified(id, batch, _)) => {
+                    self.producer.add_batch(&self.env, batch);
+                    verdicts::send_false_proof(&mut self.env, *id, batch);
                 }
                 Action::CheckEntries(entries) => self.entries.start_check(entries),
                 _ => {}

@@ -5,6 +5,7 @@ mod participation;
 mod proposals;
 mod relay;
 mod segments;
+mod shards;
 mod sign_everything;
 mod signatures;
 mod splits;
@@ -42,15 +43,16 @@ impl ReplicaAdversary {
     }
 
     /// Returns `input` unless the replica must not see it.
-    pub fn filter_input(&mut self, now: Now, input: Input) -> Option<Input> {
+    pub fn filter_input(&mut self, now: Now, mut input: Input) -> Option<Input> {
         let Self { env, proposer, signer, splitter, .. } = self;
         env.clock.set_time(now);
+        shards::filter_input(env, &mut input);
         match &input {
             Input::Executed(context) => {
                 env.start_height(context);
                 proposer.history.prune_batches(&context.lane_schedule);
             }
-            Input::Lane(LaneEvent::BatchVerified(id, batch)) => {
+            Input::Lane(LaneEvent::BatchVerified(id, batch, _)) => {
                 proposer.history.add_batch(env, *id, batch)
             }
             // The sum of both sides' votes would be a certificate that neither side can form.
@@ -126,7 +128,8 @@ impl ReplicaAdversary {
         envelopes
             .filter_map(|envelope| {
                 self.signer.observe_outgoing_message(env, &envelope.message);
-                let envelope = self.splitter.filter_envelope(env, envelope)?;
+                let mut envelope = self.splitter.filter_envelope(env, envelope)?;
+                shards::filter_envelope(env, &mut envelope);
                 let envelope = signatures::filter_envelope(env, envelope)?;
                 relay::filter_envelope(env, &self.proposer, envelope)
             })

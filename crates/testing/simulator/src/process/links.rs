@@ -107,6 +107,9 @@ impl Simulation {
         let cpu_delay = cpu_delay + self.cpu_model.charge_message(sender, self.queue.get_time());
         let cpu_delay = cpu_delay.max(self.use_link(sender, recipient));
         let envelope = Envelope { sender, recipient, payload };
+        if self.drops_fraud_proofs && envelope.is_fraud_proof() {
+            return;
+        }
         for _ in 0..self.network.sample_copy_count(&envelope, &mut self.random) {
             let delay = sample_delay(self.network.quality.max_delay, &mut self.random)
                 + self.link_model.reserve_link(&envelope, self.queue.get_time(), &mut self.random);

@@ -24,21 +24,8 @@ impl Schedule {
             1..40 => 4,
             _ => random.random_range(5..=10),
         };
-        let mut config = SimulationConfig::new(random.random(), validator_count);
-        (config.is_tracing, config.has_real_keys) = (is_tracing, has_real_keys);
-        config.parameters.round_interval_ms = ROUND_INTERVAL_MS;
-        // A padding producer fills its share of every block.
-        config.parameters.max_block_bytes = random.random_range(1..=4) * MAX_BATCH_BYTES as u32;
-        config.parameters.epoch_length = random.random_range(2..12);
-        if has_real_keys {
-            // A sampled group of a few members could have a faulty majority, so each has all.
-            let parameters = &mut config.parameters;
-            (parameters.group_count, parameters.group_lifetime) = (2, GROUP_LIFETIME);
-            (parameters.dkg_phase_length, parameters.activation_delay) = (4, 3);
-        } else if random.random() {
-            config.parameters.group_size =
-                random.random_range(3..=3.max(validator_count / 2)) as u16;
-        }
+        let mut config =
+            Self::sample_config(validator_count, has_real_keys, is_tracing, &mut random);
         let max_faulty_count = validator_count * 3 / 10;
         let faulty_count = random.random_range(0..=2 * max_faulty_count).min(max_faulty_count);
         // Validators with the same behaviour reinforce each other.
@@ -57,6 +44,30 @@ impl Schedule {
             config.node_settings.insert(index, settings);
         }
         Self::start(&config, random)
+    }
+
+    pub(super) fn sample_config(
+        validator_count: usize,
+        has_real_keys: bool,
+        is_tracing: bool,
+        random: &mut Random,
+    ) -> SimulationConfig {
+        let mut config = SimulationConfig::new(random.random(), validator_count);
+        (config.is_tracing, config.has_real_keys) = (is_tracing, has_real_keys);
+        config.parameters.round_interval_ms = ROUND_INTERVAL_MS;
+        // A padding producer fills its share of every block.
+        config.parameters.max_block_bytes = random.random_range(1..=4) * MAX_BATCH_BYTES as u32;
+        config.parameters.epoch_length = random.random_range(2..12);
+        if has_real_keys {
+            // A sampled group of a few members could have a faulty majority, so each has all.
+            let parameters = &mut config.parameters;
+            (parameters.group_count, parameters.group_lifetime) = (2, GROUP_LIFETIME);
+            (parameters.dkg_phase_length, parameters.activation_delay) = (4, 3);
+        } else if random.random() {
+            config.parameters.group_size =
+                random.random_range(3..=3.max(validator_count / 2)) as u16;
+        }
+        config
     }
 
     pub(super) fn run_faults_and_recovery(mut self) -> Result<Statistics, Violation> {

@@ -3,6 +3,7 @@
 mod consensus;
 mod forgery;
 mod runner;
+mod shards;
 mod storage;
 mod storage_faults;
 
@@ -13,8 +14,8 @@ use rand::RngExt;
 use rand::seq::index;
 
 pub use self::runner::{
-    FIRST_REAL_KEY_SEED, FIRST_STORAGE_SEED, FIRST_VERSION_4_STORAGE_SEED, ScheduleFailure,
-    run_schedule, run_schedules,
+    FIRST_REAL_KEY_SEED, FIRST_REAL_KEY_SHARD_SEED, FIRST_SHARD_SEED, FIRST_STORAGE_SEED,
+    FIRST_VERSION_4_STORAGE_SEED, ScheduleFailure, run_schedule, run_schedules,
 };
 use crate::network::sample_delay;
 use crate::{Fault, NodeIndex, Random, Simulation, SimulationConfig};

@@ -17,6 +17,10 @@ pub const FIRST_REAL_KEY_SEED: u64 = 1_000_000_000;
 pub const FIRST_STORAGE_SEED: u64 = 2_000_000_000;
 /// Storage schedules from this seed on start at protocol version 4.
 pub const FIRST_VERSION_4_STORAGE_SEED: u64 = 3_000_000_000;
+/// Schedules from this seed on have several verification shards, and liars that forge signatures.
+pub const FIRST_SHARD_SEED: u64 = 4_000_000_000;
+/// Those from this seed on also have real keys, which accounts change.
+pub const FIRST_REAL_KEY_SHARD_SEED: u64 = 5_000_000_000;
 
 /// The schedule of `seed` broke a property.
 #[derive(Debug, thiserror::Error)]
@@ -57,12 +61,16 @@ pub fn run_schedules(
 pub fn run_schedule(seed: u64, is_tracing: bool) -> Result<Statistics, ScheduleFailure> {
     report_seed_on_panic(Some(seed));
     let random = Random::seed_from_u64(seed);
-    let result = match seed >= FIRST_STORAGE_SEED {
-        true => {
+    let result = match seed {
+        FIRST_SHARD_SEED.. => {
+            Schedule::generate_with_shards(random, seed >= FIRST_REAL_KEY_SHARD_SEED, is_tracing)
+                .run_faults_and_recovery()
+        }
+        FIRST_STORAGE_SEED.. => {
             let genesis_version = (seed >= FIRST_VERSION_4_STORAGE_SEED).then_some(4);
             Schedule::run_storage_schedule(random, genesis_version, is_tracing)
         }
-        false => Schedule::generate(random, seed >= FIRST_REAL_KEY_SEED, is_tracing)
+        _ => Schedule::generate(random, seed >= FIRST_REAL_KEY_SEED, is_tracing)
             .run_faults_and_recovery(),
     };
     report_seed_on_panic(None);

@@ -15,6 +15,7 @@ mod proposers;
 mod purchases;
 mod restart;
 mod seeds;
+mod shards;
 mod slow_disks;
 mod studies;
 mod support;

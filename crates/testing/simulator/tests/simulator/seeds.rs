@@ -1,8 +1,8 @@
 //! The fixed set of random schedules.
 
 use dervanta_simulator::{
-    FIRST_REAL_KEY_SEED, FIRST_STORAGE_SEED, FIRST_VERSION_4_STORAGE_SEED, run_schedule,
-    run_schedules,
+    FIRST_REAL_KEY_SEED, FIRST_REAL_KEY_SHARD_SEED, FIRST_SHARD_SEED, FIRST_STORAGE_SEED,
+    FIRST_VERSION_4_STORAGE_SEED, run_schedule, run_schedules,
 };
 use dervanta_types::Operation;
 use utoipa::PartialSchema;
@@ -14,6 +14,8 @@ const SCHEDULE_COUNT: u64 = 5000;
 const REAL_KEY_SCHEDULE_COUNT: u64 = 16;
 const STORAGE_SCHEDULE_COUNT: u64 = 200;
 const VERSION_4_SCHEDULE_COUNT: u64 = 120;
+const SHARD_SCHEDULE_COUNT: u64 = 200;
+const REAL_KEY_SHARD_SCHEDULE_COUNT: u64 = 4;
 
 /// The lower bounds fail if a change to the generator makes the schedules trivial.
 #[test]
@@ -33,6 +35,24 @@ fn random_schedules_with_real_keys_rotate_groups_and_sync_snapshots() -> TestRes
     assert!(statistics.snapshot_count >= REAL_KEY_SCHEDULE_COUNT, "{statistics:?}");
     assert!(statistics.slashing_count > 0, "{statistics:?}");
     assert!(statistics.transaction_count > 4 * REAL_KEY_SCHEDULE_COUNT, "{statistics:?}");
+    Ok(())
+}
+
+#[test]
+fn sharded_schedules_finalize_no_forgery_and_recover() -> TestResult {
+    let statistics = run_schedules(FIRST_SHARD_SEED..FIRST_SHARD_SEED + SHARD_SCHEDULE_COUNT, Err)?;
+    assert!(statistics.fraudulent_term_count > SHARD_SCHEDULE_COUNT, "{statistics:?}");
+    assert!(statistics.unsharded_block_count > SHARD_SCHEDULE_COUNT / 10, "{statistics:?}");
+    assert!(statistics.restart_count > SHARD_SCHEDULE_COUNT, "{statistics:?}");
+    Ok(())
+}
+
+#[test]
+fn sharded_schedules_with_real_keys_finalize_no_forgery() -> TestResult {
+    let end_seed = FIRST_REAL_KEY_SHARD_SEED + REAL_KEY_SHARD_SCHEDULE_COUNT;
+    let statistics = run_schedules(FIRST_REAL_KEY_SHARD_SEED..end_seed, Err)?;
+    assert!(statistics.fraudulent_term_count > REAL_KEY_SHARD_SCHEDULE_COUNT, "{statistics:?}");
+    assert!(statistics.group_count > REAL_KEY_SHARD_SCHEDULE_COUNT, "{statistics:?}");
     Ok(())
 }
 
