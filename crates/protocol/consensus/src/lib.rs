@@ -4,9 +4,9 @@
 //! files, threads or clock: its host passes [`Input`]s and the time, and carries out [`Action`]s.
 //! The node and the simulator are two such hosts.
 //!
-//! Safety rests on three small modules: [`Finality`] holds the voting rules, [`SafetyState`] what
-//! survives a restart, and `fence` when a restarted node may vote. Everything else decides which
-//! block is chosen and how fast messages travel.
+//! Safety rests on four small modules: [`Finality`] holds the voting rules, `verifying` what a prepare
+//! vote needs verified, [`SafetyState`] what survives a restart, and `fence` when a restarted node may
+//! vote. Everything else decides which block is chosen and how fast messages travel.
 
 mod aggregate_search;
 mod aggregator;
