@@ -93,3 +93,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not publish its history. Check history_directory."
+
+      - alert: DervantaForgeryFinalized
+        expr: dervanta_archive_forged_blocks_total > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} found a forgery in a final block. The log event forgery_finalized has the evidence."
+
+      - alert: DervantaBlocksUnverified
+        expr: |
+          increase(dervanta_archive_unverified_blocks_total[1h]) > 0
+          or dervanta_archive_unverified_blocks_total > 0 and time() - process_start_time_seconds < 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not verified some final blocks. The log event blocks_unverified has their heights."

@@ -8,6 +8,7 @@
 //! delays a block or waits for one. The [`Mempool`] is locked before the [`ChainHead`]. No signature
 //! check and no disk read happens under either lock.
 
+mod archive_verifier;
 mod backend;
 mod certified_states;
 pub mod clock;
@@ -36,11 +37,13 @@ mod version1;
 mod writer;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 pub use dervanta_state::{Rules, Tip};
 use dervanta_storage::StoragePath;
 
+pub use self::archive_verifier::ArchiveVerificationCounts;
+use self::archive_verifier::ArchiveVerifier;
 use self::clock::NodeClock;
 pub use self::error::{ChainError, UpgradeError};
 use self::execution_records::ExecutionRecords;
@@ -103,6 +106,7 @@ pub struct Chain {
     pub diagnosis: SharedDiagnosis,
     proofs: Arc<ProofService>,
     execution_records: Arc<ExecutionRecords>,
+    archive_verifier: OnceLock<Arc<ArchiveVerifier>>,
 }
 
 /// Locks the data directory, loads the newest usable snapshot or genesis, and replays the block log.
@@ -154,6 +158,7 @@ pub fn open_chain_with(
         proofs: Arc::new(ProofService::new(stored.clone(), mempool.clone(), dropped_draws)),
         verifier: EntryVerifier::new(head.clone(), runtime.order_secret),
         execution_records: Arc::default(),
+        archive_verifier: OnceLock::new(),
         diagnosis: SharedDiagnosis::default(),
         head,
         mempool,
@@ -174,6 +179,19 @@ pub fn load_final_state(
 }
 
 impl Chain {
+    /// Verifies every signature of each later final block on the single `thread`, if the block's
+    /// height has several shards. Call it on an archive, before the first block.
+    pub fn start_archive_verification(&self, thread: Arc<dyn TaskThread>) {
+        self.archive_verifier.get_or_init(|| {
+            ArchiveVerifier::start(&self.stored.store.directory, &self.head.read_state(), thread)
+        });
+    }
+
+    /// Returns the results of [`Self::start_archive_verification`], if that was called.
+    pub fn get_archive_verification_counts(&self) -> Option<ArchiveVerificationCounts> {
+        self.archive_verifier.get().map(|verifier| verifier.get_counts())
+    }
+
     /// Makes `state` current, and returns its predecessor so that the caller chooses when to free it.
     fn publish_state(
         &self,

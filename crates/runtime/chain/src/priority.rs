@@ -5,6 +5,8 @@
 pub const CLIENT_NICE_INCREMENT: i32 = 5;
 /// Under contention, the key-setup thread gets a tenth of the CPU time of a consensus thread.
 pub const KEY_SETUP_NICE_INCREMENT: i32 = 10;
+/// Under contention, an archive's verification gets a tenth of the CPU time of a consensus thread.
+pub const ARCHIVE_NICE_INCREMENT: i32 = 10;
 /// Under contention, a snapshot gets 4% of the CPU time of a consensus thread, and a ninth of that of
 /// a thread that serves clients.
 pub(crate) const SNAPSHOT_NICE_INCREMENT: i32 = 15;

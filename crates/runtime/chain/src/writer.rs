@@ -139,8 +139,11 @@ impl ChainWriter {
                 trace: Some(trace),
             });
         }
-        self.parent_state =
-            Some(chain.publish_state(state, |pending| pending.remove_decided(results)));
+        let parent_state = chain.publish_state(state, |pending| pending.remove_decided(results));
+        if let Some(verifier) = chain.archive_verifier.get() {
+            verifier.queue_block(&parent_state, &block.block);
+        }
+        self.parent_state = Some(parent_state);
 
         for event in &applied_block.events {
             log_membership_event(header.height, event);
@@ -245,6 +248,9 @@ fn replace_state(chain: &Chain, snapshot: VerifiedSnapshot) -> Result<(), ChainE
 
     let state = Arc::new(snapshot.state);
     chain.publish_state(state.clone(), |pending| pending.remove_skipped(&state.ledger));
+    if let Some(verifier) = chain.archive_verifier.get() {
+        verifier.skip_to_state(&state, "snapshot");
+    }
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! Runs the node core on threads, with real sockets, disks and clocks.
 
 mod allocator;
+mod archive_metrics;
 mod checkpoint_option;
 mod configuration;
 mod diagnosis_metrics;

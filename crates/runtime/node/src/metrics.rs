@@ -18,6 +18,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use tokio::net::TcpListener;
 
+use crate::archive_metrics::read_archive_metrics;
 use crate::diagnosis_metrics::read_diagnosis_metrics;
 use crate::participation_metrics::read_participation_metrics;
 use crate::process_metrics::{read_process_metrics, record_start_time};
@@ -178,6 +179,7 @@ impl Metrics {
         prometheus_text::encode(&mut output, &read_process_metrics())
             .and_then(|()| prometheus_text::encode(&mut output, &read_protocol_metrics(chain)))
             .and_then(|()| prometheus_text::encode(&mut output, &read_participation_metrics(chain)))
+            .and_then(|()| prometheus_text::encode(&mut output, &read_archive_metrics(chain)))
             .and_then(|()| prometheus_text::encode(&mut output, &self.registry))
             // This can start a query. It is last, so that no scrape counts its own query.
             .and_then(|()| prometheus_text::encode(&mut output, &read_diagnosis_metrics(chain)))

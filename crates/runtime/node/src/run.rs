@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow};
 use dervanta_api::{ApiLimits, serve_api};
 use dervanta_chain::clock::SystemClock;
 use dervanta_chain::genesis::Genesis;
-use dervanta_chain::priority::{CLIENT_NICE_INCREMENT, build_pool};
+use dervanta_chain::priority::{ARCHIVE_NICE_INCREMENT, CLIENT_NICE_INCREMENT, build_pool};
 use dervanta_chain::{ChainOptions, check_upgrade, open_chain, start_task_threads};
 use dervanta_consensus::UNREGISTERED_ID;
 use dervanta_crypto::Hash;
@@ -99,6 +99,9 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
     let submit = create_submit_callback(move |input| submit_mailbox.post_input(input));
     let (chain, writer) = open_chain(genesis.clone(), chain_options, submit)?;
     chain.head.check_protocol_support()?;
+    if chain.stored.is_archive() {
+        chain.start_archive_verification(start_task_threads("archive", 1, ARCHIVE_NICE_INCREMENT)?);
+    }
 
     let peer_threads = TaskRuntime::start_threads("peers", pool_sizes.peers, 0)?;
     let peer_runtime = &peer_threads.handle;

@@ -1,6 +1,7 @@
 //! Tests of the chain and its HTTP API on loopback, with hand-built blocks.
 
 mod admission;
+mod archive_verification;
 mod backfill;
 mod certificates;
 #[cfg(target_os = "linux")]
