@@ -7,7 +7,7 @@ use dervanta_consensus::{Replica, RoundProgress, StepRoles};
 use dervanta_crypto::{Hash, Sampler};
 use dervanta_types::api::*;
 use dervanta_types::clock::ClockReading;
-use dervanta_types::{Height, Parameters, ValidatorId, compute_quorum};
+use dervanta_types::{FIRST_UNSHARDED_VIEW, Height, Parameters, ValidatorId, View, compute_quorum};
 
 use super::clock::ClockCheck;
 use super::delivery::{DeliveryCheck, DeliveryFault};
@@ -82,6 +82,10 @@ struct Stall {
     last_query: Option<Query>,
     next_query_time: Duration,
     next_scrape_time: Duration,
+    /// The end of the window in which collectors have answered the newest query.
+    answer_window_end: Duration,
+    /// The view of the newest query that started while the height waited for prepare votes.
+    prepare_query_view: Option<View>,
 }
 
 /// The state machine that diagnoses a node.
@@ -178,8 +182,11 @@ impl Monitor {
             is_suspended: needs_checkpoint,
             ..CollectorReport::from_progress(&progress, replica.list_held_signatures())
         };
-        self.responder.set_report(progress.is_stalled.then(create_report));
-        if progress.is_stalled {
+        // A blocked shard leaves time for one query, which must not precede the collectors' stalls.
+        let is_answering =
+            progress.is_stalled || (progress.view > View(0) && may_await_shard(replica, &progress));
+        self.responder.set_report(is_answering.then(create_report));
+        if is_answering {
             let peers = list_grid_neighbours(&host.validators, progress.local_id);
             self.responder.available_neighbours = self.neighbours.find_available_peers(now, &peers);
         }
@@ -247,6 +254,8 @@ impl Monitor {
                 open_query: None,
                 last_query: None,
                 next_query_time: now,
+                answer_window_end: now,
+                prepare_query_view: None,
                 next_scrape_time: now
                     + Duration::from_millis(
                         self.sampler.sample_below(scrape_interval.as_millis() as u64 + 1),
@@ -262,7 +271,14 @@ impl Monitor {
         let steps = list_step_roles(replica, host, select_query_steps(stall.reason, progress));
         let has_steps = !steps.is_empty();
 
-        let is_allowed = has_steps && stall.open_query.is_none() && now >= stall.next_query_time;
+        // A view with a blocked shard ends before the query interval, so each gets a query of its own.
+        let awaits_shards =
+            stall.reason == PauseReason::Prepare && may_await_shard(replica, progress);
+        let needs_shard_query = awaits_shards
+            && stall.prepare_query_view != Some(progress.view)
+            && now >= stall.answer_window_end;
+        let is_allowed = has_steps
+            && (needs_shard_query || (stall.open_query.is_none() && now >= stall.next_query_time));
         let is_demanded = match host.demand {
             Some(Demand::Request) => true,
             Some(Demand::Scrape) => now >= stall.next_scrape_time,
@@ -281,10 +297,18 @@ impl Monitor {
             stall.open_query = Some(query);
             stall.next_query_time = now + self.query_interval;
             stall.next_scrape_time = now + scrape_interval;
+            stall.answer_window_end = now + WINDOW_DURATION;
+            if stall.reason == PauseReason::Prepare {
+                stall.prepare_query_view = Some(view);
+            }
         }
         let messages = self.advance_query(now, progress.local_id, &mut stall);
 
-        let reason = (stall.last_query.as_ref().filter(|_| has_steps))
+        // The collectors' first answers show such a shard, and the view can end before the query does.
+        let shard_query = (stall.open_query.as_ref())
+            .filter(|query| awaits_shards && query.has_blocking_shard(progress.view));
+        let query = shard_query.or(stall.last_query.as_ref());
+        let reason = (query.filter(|_| has_steps && shard_query.is_none()))
             .map_or(stall.reason, |query| query.find_waiting_step(stall.reason, progress.view));
         let reports_skip = progress.is_skip_overdue
             && !matches!(
@@ -301,21 +325,15 @@ impl Monitor {
             group_id: roles.group_id,
             signer_count: roles.signers.len() as u32,
             required_count: roles.required_count as u32,
-            tally: stall
-                .last_query
-                .as_ref()
-                .and_then(|query| query.compute_tally(*step, progress.view)),
+            tally: query.and_then(|query| query.compute_tally(*step, progress.view)),
         };
         diagnosis.shortfalls = steps.iter().map(describe_step).collect();
         diagnosis.reason = Some(reason);
         diagnosis.missing_role = match reason {
             PauseReason::Proposal => (!progress.is_view_new).then_some(MissingRole::Proposers),
-            _ => stall
-                .last_query
-                .as_ref()
-                .and_then(|query| query.find_missing_role(reason, progress.view)),
+            _ => query.and_then(|query| query.find_missing_role(reason, progress.view)),
         };
-        diagnosis.querying = stall.open_query.is_some();
+        diagnosis.querying = stall.open_query.is_some() && shard_query.is_none();
         self.stall = Some(stall);
         let needs_query = is_allowed && !is_demanded;
         DiagnosisUpdate { diagnosis, needs_query, messages, delivery_fault: None }
@@ -346,6 +364,11 @@ impl Monitor {
             }
         }
     }
+}
+
+/// Returns whether a prepare certificate of the current view needs the majorities of several shards.
+fn may_await_shard(replica: &Replica, progress: &RoundProgress) -> bool {
+    replica.get_shards().count_shards() > 1 && progress.view < FIRST_UNSHARDED_VIEW
 }
 
 /// Marks `diagnosis` as that of a suspended validator.

@@ -188,21 +188,31 @@ impl Query {
             collector_count: answers.len() as u32,
             absent_validators: absent_ids.into_iter().take(MAX_ABSENT_VALIDATOR_COUNT).collect(),
             blocked_shards: match step {
-                PauseReason::Prepare => self.list_blocked_shards(roles, &seen_ids, view),
+                PauseReason::Prepare => {
+                    self.list_blocked_shards(roles, &combine_answers(&answers, roles), view)
+                }
                 _ => Vec::new(),
             },
         })
     }
 
-    /// Returns the shards that lack their majority if `seen_ids` have prepared a block in `view`.
+    /// Returns whether the answers so far show a quorum of prepare votes in `view`, and a shard
+    /// without its majority.
+    pub fn has_blocking_shard(&self, view: View) -> bool {
+        self.compute_tally(PauseReason::Prepare, view)
+            .is_some_and(|tally| tally.missing_count == 0 && !tally.blocked_shards.is_empty())
+    }
+
+    /// Returns the shards that lack their majority among the prepare votes of `signers` in `view`. A
+    /// vote counts even if its signer has stopped, since a certificate can still hold it.
     fn list_blocked_shards(
         &self,
         roles: &StepRoles,
-        seen_ids: &BTreeSet<ValidatorId>,
+        signers: &Bitmap,
         view: View,
     ) -> Vec<ShardTally> {
-        let (seen_positions, absent_positions): (Vec<_>, Vec<_>) = (0..roles.signers.len())
-            .partition(|&position| seen_ids.contains(&roles.signers[position]));
+        let (seen_positions, absent_positions): (Vec<_>, Vec<_>) =
+            (0..roles.signers.len()).partition(|&position| signers.contains(position));
         // A report names no block, and the requirement is the same for all.
         let vote = Vote { height: self.height, view, kind: VoteKind::Prepare(BlockId([0; 32])) };
         let shortfalls =

@@ -15,7 +15,7 @@ pub(super) const MAX_ANSWERS_PER_WINDOW: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Responder {
-    /// Present only during a stall, so a healthy node answers nothing.
+    /// Present only during a stall or in view 1 of a height with shards, so a healthy node answers nothing.
     report: Option<CollectorReport>,
     previous_notarization: Bitmap,
     current_notarization: Bitmap,

@@ -191,7 +191,7 @@ pub struct Tally {
 pub struct ShardTally {
     /// Index of the shard.
     pub shard: u32,
-    /// The number of its validators that the step's `seen_count` includes.
+    /// The number of its validators that at least half of the collectors have heard from.
     pub seen_count: u32,
     /// The lowest number that is over half of the shard.
     pub required_count: u32,

@@ -269,7 +269,7 @@ export const MISSING_ROLE = codec.defineOpenEnum(
 export interface ShardTally {
   /** Index of the shard. */
   shard: number;
-  /** The number of its validators that the step's `seen_count` includes. */
+  /** The number of its validators that at least half of the collectors have heard from. */
   seenCount: number;
   /** The lowest number that is over half of the shard. */
   requiredCount: number;

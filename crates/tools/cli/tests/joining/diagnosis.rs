@@ -6,7 +6,9 @@ use std::time::Duration;
 use dervanta_chain::genesis::Genesis;
 use dervanta_client::NodeClient;
 use dervanta_devnet::testing::{find_events, wait_until};
-use dervanta_types::api::{DiagnosisResponse, NodeState, Participation, PauseReason, Shortfall};
+use dervanta_types::api::{
+    DiagnosisResponse, NodeState, Participation, PauseReason, ShardTally, Shortfall,
+};
 use dervanta_types::{GroupId, ValidatorId};
 use serde_json::Value;
 
@@ -212,4 +214,44 @@ async fn outsider_counts_the_shares_below_the_threshold() {
     wait_for_shortfall(&outsider, PauseReason::Beacon, 1, &killed_indices[1..]).await;
     network.devnet.restart_node(killed_indices[1]).unwrap();
     wait_for_diagnosis(&outsider, |diagnosis| diagnosis.state == NodeState::Running).await;
+}
+
+#[tokio::test]
+async fn names_a_shard_that_lacks_its_majority_while_the_chain_advances() {
+    // Two of a shard's four validators are no majority, and six of eight are a quorum.
+    let mut network = TestNetwork::start(|options| {
+        (options.chain.nodes, options.chain.min_shard_size) = (Some(8), Some(4));
+        (options.chain.group_size, options.chain.group_count) = (Some(8), Some(1));
+        options.chain.epoch_length = Some(240);
+    })
+    .await;
+    let mut shard_indices = Vec::new();
+    for index in 0..8 {
+        let status =
+            wait_for_status(&network.get_genesis_node(index), |status| status.voting).await;
+        assert_eq!(status.shards.count, 2);
+        shard_indices.push(status.shards.own_index.unwrap());
+    }
+    let shard = 1 - shard_indices[0];
+    let killed_indices =
+        Vec::from_iter((0..8).filter(|&index| shard_indices[index] == shard).take(2));
+    killed_indices.iter().for_each(|&index| network.devnet.kill_node(index));
+
+    let archive = network.get_genesis_node(0);
+    let absent_validators = killed_indices.iter().map(|&id| ValidatorId(id as u32)).collect();
+    let expected = ShardTally { shard, seen_count: 2, required_count: 3, absent_validators };
+    let diagnosis =
+        wait_for_diagnosis(&archive, |diagnosis| diagnosis.iter_blocking_shards().eq([&expected]))
+            .await;
+    assert_eq!(diagnosis.reason, Some(PauseReason::Prepare));
+    wait_for_status(&archive, |status| status.height > diagnosis.height).await;
+
+    let read_metrics = async || Ok::<_, ()>(fetch_metrics(&network, 0).await);
+    let sample = format!("dervanta_missing_shard_votes{{shard=\"{shard}\"}} 1\n");
+    let metrics = wait_for_value(read_metrics, |metrics| metrics.contains(&sample)).await;
+    let own_sample = format!("dervanta_shard_index {}\n", shard_indices[0]);
+    for sample in ["dervanta_shards 2", &own_sample, "dervanta_archive_forged_blocks_total 0\n"] {
+        assert!(metrics.contains(sample), "{metrics}");
+    }
+    assert!(!metrics.contains("dervanta_archive_valid_blocks_total 0\n"), "{metrics}");
 }
