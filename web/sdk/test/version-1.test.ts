@@ -87,7 +87,7 @@ test('verifies beacons and headers across the upgrade', async () => {
   );
   for (const height of [1, 2, LAST_VERSION_1_HEIGHT, LAST_VERSION_1_HEIGHT + 1]) {
     expect(await client.getHeader(height)).toMatchObject({
-      version: height <= LAST_VERSION_1_HEIGHT ? 1 : 5,
+      version: height <= LAST_VERSION_1_HEIGHT ? 1 : 6,
       beacon: events[height - 1]?.beacon.signature,
     });
   }
