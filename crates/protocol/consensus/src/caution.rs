@@ -23,7 +23,7 @@ struct Fraud {
 #[derive(Default)]
 pub(crate) struct Caution {
     height: Height,
-    has_shards: bool,
+    pub has_shards: bool,
     /// The first height at which no earlier proof makes the node cautious.
     end_height: Height,
     frauds: BTreeMap<TermId, Fraud>,
@@ -68,13 +68,16 @@ impl Caution {
         segments.iter().any(|segment| self.frauds.get(&segment.term).is_some_and(is_in(segment)))
     }
 
-    /// Returns the terms whose proofs `segments` call for, once in a height.
-    pub fn take_due_relays(&mut self, segments: &[LaneSegment]) -> Vec<TermId> {
-        let is_due = |segment: &&LaneSegment| {
-            let fraud = self.frauds.get_mut(&segment.term).filter(|fraud| is_in(segment)(fraud));
-            fraud.is_some_and(|fraud| !std::mem::replace(&mut fraud.is_relayed, true))
-        };
-        segments.iter().filter(is_due).map(|segment| segment.term).collect()
+    /// Returns a term whose proof rejects `segments`, unless this height has relayed one such proof.
+    pub fn take_due_relay(&mut self, segments: &[LaneSegment]) -> Option<TermId> {
+        let frauds = segments.iter().filter_map(|segment| {
+            Some((
+                segment.term,
+                self.frauds.get(&segment.term).filter(|held| is_in(segment)(held))?,
+            ))
+        });
+        let (term, _) = frauds.max_by_key(|(_, fraud)| fraud.is_relayed)?;
+        (!std::mem::replace(&mut self.frauds.get_mut(&term)?.is_relayed, true)).then_some(term)
     }
 }
 

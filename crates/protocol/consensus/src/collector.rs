@@ -45,7 +45,9 @@ struct Sender {
 pub(crate) struct Collector {
     sessions: BTreeMap<Vote, Session>,
     senders: BTreeMap<ValidatorId, Sender>,
-    has_total_failed: bool,
+    /// For votes without and with `row_totals`. A false total beside valid sums earns no ban, so it
+    /// must not slow the other votes too.
+    have_totals_failed: [bool; 2],
     is_searching: bool,
 }
 
@@ -125,15 +127,17 @@ impl Collector {
         is_due: impl Fn(&Vote) -> bool,
     ) -> Option<Certificate> {
         self.sessions.iter_mut().filter(|(vote, _)| is_due(vote)).find_map(|(&vote, session)| {
+            let has_total_failed =
+                &mut self.have_totals_failed[usize::from(session.row_totals.is_some())];
             if std::mem::take(&mut session.has_changed)
                 && session.tally.claims_certificate(validators, shards, &vote)
-                && !self.has_total_failed
+                && !*has_total_failed
             {
                 let rows = session.row_totals.as_ref().unwrap_or(&session.tally).iter_rows();
                 let aggregates = rows.filter_map(|row| row.find_largest(SenderClass::Primary));
                 match verify_total(&env.chain_id, (validators, shards), vote, aggregates) {
                     Total::Insufficient => {}
-                    Total::Invalid => self.has_total_failed = true,
+                    Total::Invalid => *has_total_failed = true,
                     Total::Valid(certificate) => return Some(certificate),
                 }
             }

@@ -180,6 +180,20 @@ impl LaneStore {
         batches.for_each(|held| held.verification_time = now);
     }
 
+    /// Returns whether [`Self::rejects_segments`] can be true.
+    pub fn may_reject_segments(&self) -> bool {
+        self.caution.has_frauds() || (self.caution.has_shards && !self.equivocated_terms.is_empty())
+    }
+
+    /// Returns whether a fresh block with `segments` gets no share or vote. Only the holders of a branch
+    /// can check its fraud proof, so with several shards the nodes agree by the equivocation instead.
+    pub fn rejects_segments(&self, segments: &[LaneSegment]) -> bool {
+        let has_equivocated =
+            |segment: &LaneSegment| self.equivocated_terms.contains(&segment.term);
+        self.caution.includes_fraud(segments)
+            || (self.caution.has_shards && segments.iter().any(has_equivocated))
+    }
+
     /// Returns whether a proposer may name a batch of which it has verified only some slices. The
     /// shards may not know a fetched term, and they relay only one proof of a term.
     fn is_trusted(&self, held: &HeldBatch, trusted_time: Duration) -> bool {

@@ -87,10 +87,6 @@ impl TipBuilder {
         let State { tip, membership, .. } = state;
         self.update_topology(membership);
         let schedule = membership.get_lane_schedule().clone();
-        let first_weighted_height = match ProtocolVersion::from_number(tip.version).has_weights() {
-            true => membership.get_version_height(),
-            false => Height(u64::MAX),
-        };
         let local_id = find_local_id(membership, &self.identity);
         let mut ids = membership.get_validator_set(tip.height.get_next()).iter();
         // No vote rests on what a node outside the set verifies, so any shard serves it.
@@ -101,7 +97,7 @@ impl TipBuilder {
             timestamp_ms: tip.timestamp_ms,
             segments: tip.header.as_ref().map(|header| header.lanes.clone()).unwrap_or_default(),
             parameters: state.get_parameters().clone(),
-            first_weighted_height,
+            has_weights: ProtocolVersion::from_number(tip.version).has_weights(),
             local_id,
             slices: self.shards.load_shards(membership).get_slices(position),
             schedule,

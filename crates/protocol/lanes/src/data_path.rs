@@ -54,7 +54,7 @@ impl DataPath {
         env.clock.set_time(now);
         let concerns_mempool = match &input {
             Input::Message(_, message) => matches!(message.content, Content::Forward { .. }),
-            Input::BatchesVerified(_) | Input::EntryVerified { .. } => false,
+            Input::BatchesVerified(_) | Input::EntriesVerified(_) => false,
             _ => true,
         };
         if concerns_mempool {
@@ -85,7 +85,7 @@ impl DataPath {
             }
             Input::Request(request) => self.handle_request(request),
             Input::BatchesVerified(verdicts) => dissemination.finish_verification(env, &verdicts),
-            Input::EntryVerified { is_valid } => dissemination.finish_proof_check(env, is_valid),
+            Input::EntriesVerified(verdicts) => dissemination.finish_proof_checks(env, &verdicts),
             Input::EntriesChecked(verdicts) => mempool.finish_check(env, verdicts),
             Input::CandidateVerified { is_valid } => mempool.finish_verification(is_valid),
             Input::ExecutionStarted(height) => {

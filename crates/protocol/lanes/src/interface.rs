@@ -54,9 +54,9 @@ pub struct ChainTip {
     pub segments: Vec<LaneSegment>,
     /// The protocol constants of the next height.
     pub parameters: Parameters,
-    /// The batches of a term that starts at or above this height must state their weight. An
-    /// earlier term can have batches of protocol version 3, which state none.
-    pub first_weighted_height: Height,
+    /// Whether batches must state their weight. A prepared block of protocol version 3 has batches
+    /// that state none, and no producer resumes a term of that version.
+    pub has_weights: bool,
     /// The randomness of the blocks that fixed the validators of the next height's epoch, and of the
     /// epoch after it.
     pub epoch_randomness: [Option<Hash>; 2],
@@ -138,11 +138,8 @@ pub enum Input {
     Request(LaneRequest),
     /// Answers [`Action::VerifyBatches`], with one verdict for each batch.
     BatchesVerified(Vec<BatchVerdict>),
-    /// Answers [`Action::VerifyEntry`].
-    EntryVerified {
-        /// Whether a batch with the entry can be valid.
-        is_valid: bool,
-    },
+    /// Answers [`Action::VerifyEntries`]: for each entry, whether a batch with it can be valid.
+    EntriesVerified(Vec<bool>),
     /// Answers [`Action::CheckEntries`], with one verdict for each entry.
     EntriesChecked(Vec<EntryVerdict>),
     /// Answers [`Action::VerifyCandidate`].
@@ -181,9 +178,9 @@ pub enum Action {
     /// Checks the batches' entries against the newest state: their form, the signatures of validators,
     /// and those of accounts in the slices. At most one such verification is in progress.
     VerifyBatches(Vec<Arc<LaneBatch>>, SliceSet),
-    /// Checks the form and all signatures of the batch's entry with this index against the newest
-    /// state. At most one such check is in progress.
-    VerifyEntry(Arc<LaneBatch>, u32),
+    /// Checks the form and all signatures of one entry of each batch against the newest state, by
+    /// its index. At most one such check is in progress.
+    VerifyEntries(Vec<(Arc<LaneBatch>, u32)>),
     /// Checks entries that peers forwarded. At most one check is in progress.
     CheckEntries(Arc<Vec<(TransactionId, Entry)>>),
     /// Performs the costly checks of an entry that the local producer or proposer has queued. At

@@ -75,8 +75,8 @@ pub enum Job {
     VerifyLaneBatches(Vec<Arc<LaneBatch>>, SliceSet),
     /// Checks further slices for the replica.
     VerifySlices(SliceRequest),
-    /// Checks the entry that a fraud proof names.
-    VerifyEntry(Arc<LaneBatch>, u32),
+    /// Checks the entries that fraud proofs name.
+    VerifyEntries(Vec<(Arc<LaneBatch>, u32)>),
     /// Checks forwarded entries for a data path whose tip has this height.
     CheckEntries(Arc<Vec<(TransactionId, Entry)>>, Height),
     /// Checks a bond request, evidence or a complaint, for which its sender has not paid yet.
@@ -113,9 +113,10 @@ impl Job {
                 let verdicts = checks.verify_lane_batches(&request.batches, request.slices);
                 JobResult::Replica(Input::SlicesVerified(request, verdicts))
             }
-            Self::VerifyEntry(batch, entry_index) => {
-                let is_valid = checks.verify_entry(&batch, entry_index);
-                JobResult::Lanes(lanes::Input::EntryVerified { is_valid })
+            Self::VerifyEntries(entries) => {
+                let verdicts =
+                    entries.iter().map(|(batch, index)| checks.verify_entry(batch, *index));
+                JobResult::Lanes(lanes::Input::EntriesVerified(verdicts.collect()))
             }
             Self::CheckEntries(entries, height) => JobResult::Lanes(lanes::Input::EntriesChecked(
                 checks.check_entries(&entries, height),

@@ -66,7 +66,7 @@ impl LaneDriver {
             Action::VerifyBatches(batches, slices) => {
                 Output::Job(Job::VerifyLaneBatches(batches, slices))
             }
-            Action::VerifyEntry(batch, index) => Output::Job(Job::VerifyEntry(batch, index)),
+            Action::VerifyEntries(entries) => Output::Job(Job::VerifyEntries(entries)),
             Action::CheckEntries(entries) => {
                 Output::Job(Job::CheckEntries(entries, self.data_path.get_tip().height))
             }

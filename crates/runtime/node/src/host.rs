@@ -112,7 +112,7 @@ impl ThreadHost {
             }
             Job::VerifyLaneBatches(..)
             | Job::VerifySlices(_)
-            | Job::VerifyEntry(..)
+            | Job::VerifyEntries(_)
             | Job::CheckEntries(..) => &self.pools.verification,
             Job::VerifyCandidate(_) => &self.pools.candidates,
         };

@@ -193,7 +193,7 @@ impl Host {
 fn create_tip(local_id: ValidatorId, context: &HeightContext) -> ChainTip {
     ChainTip {
         epoch_randomness: context.epoch_randomness,
-        first_weighted_height: Height(0),
+        has_weights: true,
         height: context.parent.statement.height,
         timestamp_ms: context.parent.statement.timestamp_ms,
         segments: Vec::new(),

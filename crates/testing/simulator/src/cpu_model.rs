@@ -195,7 +195,7 @@ fn sum_verified_bytes(job: &Job) -> usize {
                 batches.iter().map(|batch| batch.header.get_weight() as usize).sum();
             weight * slices.count_slices() / MAX_SHARD_COUNT
         }
-        Job::VerifyEntry(..) => TRANSACTION_BYTES,
+        Job::VerifyEntries(entries) => entries.len() * TRANSACTION_BYTES,
         Job::VerifyProposerBatch(_, reference, _) => reference.get_weight() as usize,
         Job::CheckEntries(entries, _) => {
             entries.iter().map(|(_, entry)| entry).map(Entry::get_weight).sum()

@@ -226,7 +226,7 @@ impl Membership {
             slices: self.get_shards(height).get_slices(position),
             segments: state.tip.header.iter().flat_map(|header| header.lanes.clone()).collect(),
             epoch_randomness: state.membership.get_epoch_randomness(),
-            first_weighted_height: Height(0),
+            has_weights: true,
             height: state.tip.height,
             timestamp_ms: state.tip.timestamp_ms,
             parameters: self.parameters.clone(),

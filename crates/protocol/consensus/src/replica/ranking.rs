@@ -73,7 +73,7 @@ impl Replica {
             let header = &proposal.header;
             let is_fresh = match self.find_justification(&block_id) {
                 Some(Justification::Repeated) => false,
-                _ if self.lanes.caution.includes_fraud(&header.lanes) => continue,
+                _ if self.lanes.rejects_segments(&header.lanes) => continue,
                 Some(Justification::Fresh) if proposal.signer == header.proposer => true,
                 _ => continue,
             };

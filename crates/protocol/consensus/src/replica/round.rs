@@ -174,9 +174,9 @@ impl Round {
         self.blocks.get(block_id).map(|pending| &pending.header)
     }
 
-    /// Returns whether the block is known, and names a batch for which a fraud proof holds.
+    /// Returns whether the block is known, and names a batch that a proof rejects.
     pub fn includes_fraud(&self, lanes: &LaneStore, block_id: &BlockId) -> bool {
-        self.get_header(block_id).is_some_and(|header| lanes.caution.includes_fraud(&header.lanes))
+        self.get_header(block_id).is_some_and(|header| lanes.rejects_segments(&header.lanes))
     }
 
     /// Returns whether the node has verified exactly this commit `certificate` of the parent.

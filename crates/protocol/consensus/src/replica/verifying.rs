@@ -23,7 +23,7 @@ impl Replica {
         self.list_due_batches(block_id).is_some_and(|batches| batches.is_empty())
     }
 
-    /// Returns whether a fraud proof holds for the block. None applies to one with a certificate.
+    /// Returns whether a proof of fraud or equivocation rejects the block. None applies to one with a certificate.
     pub(super) fn is_block_fraudulent(&self, block_id: &BlockId) -> bool {
         self.round.includes_fraud(&self.lanes, block_id) && !self.is_block_certified(block_id)
     }
@@ -114,11 +114,11 @@ impl Replica {
 
     /// Relays the fraud proofs of the known blocks, and ends a view that has notarized such a block.
     pub(super) fn reject_fraudulent_blocks(&mut self) {
-        if !self.lanes.caution.has_frauds() {
+        if !self.lanes.may_reject_segments() {
             return;
         }
         for pending in self.round.blocks.values() {
-            for term in self.lanes.caution.take_due_relays(&pending.header.lanes) {
+            if let Some(term) = self.lanes.caution.take_due_relay(&pending.header.lanes) {
                 self.env.send_lane_request(LaneRequest::RelayFraudProof(term));
             }
         }

@@ -218,6 +218,16 @@ fn notarized_forgery_ends_its_view_at_once_and_is_not_carried() {
     );
 }
 
+/// The holders of the term's other branch may have a fraud proof that this node cannot check.
+#[test]
+fn notarized_block_with_an_equivocating_term_ends_its_view_at_once() {
+    let mut voter = Voter::start(MEMBER_ID, get_slices(MEMBER_ID));
+    let block_id = voter.deliver_proposal(0, 3).compute_id();
+    voter.host.deliver_notarization(block_id);
+    voter.host.deliver_input(Input::Lane(LaneEvent::Equivocated(voter.batches[0].header.term)));
+    assert_eq!(voter.host.poll_votes(Duration::ZERO), [VoteKind::Skip]);
+}
+
 #[test]
 fn member_signs_no_forgery_and_expects_nothing_of_its_term() {
     let mut voter = Voter::start(MEMBER_ID, get_slices(MEMBER_ID));

@@ -46,56 +46,58 @@ pub(super) struct FraudProofs {
     claims: BTreeMap<Sender, Claims>,
     /// The proofs that held at their newest check.
     proven: BTreeMap<TermId, Check>,
-    active_check: Option<Check>,
+    /// At most one of each term.
+    active_checks: Vec<Check>,
 }
 
 impl Dissemination {
-    /// Queues `proof` for a check. With one shard, every node finds an invalid entry by itself.
+    /// Queues `proof` for a check. Its batch, and even its term, may be unknown so far.
     pub fn add_fraud_claim(&mut self, env: &Environment, sender: Sender, proof: FraudProof) {
-        if env.has_shards() && self.logs.contains_key(&proof.term) {
-            let proofs = &mut self.fraud_proofs.claims.entry(sender).or_default().proofs;
-            if proofs.len() == MAX_CLAIM_COUNT {
-                proofs.pop_front();
-            }
-            proofs.push_back((proof, env.tip.height));
+        let proofs = &mut self.fraud_proofs.claims.entry(sender).or_default().proofs;
+        if proofs.len() == MAX_CLAIM_COUNT {
+            proofs.pop_front();
         }
+        proofs.push_back((proof, env.tip.height));
     }
 
-    /// Sends the proof that holds for `term` to the neighbours.
+    /// Sends the proof that holds for `term` to the neighbours, without tips.
     pub fn relay_fraud_proof(&self, env: &mut Environment, term: TermId) {
         if let Some(Check { proof, .. }) = self.fraud_proofs.proven.get(&term) {
-            self.send_message(env, &env.list_neighbours(), Content::FraudProof(*proof));
+            env.send_message(&env.list_neighbours(), Vec::new(), Content::FraudProof(*proof));
         }
     }
 
-    /// Has the host check a held proof at a new tip, or else a claim whose batch is stored.
-    pub(super) fn start_proof_check(&mut self, env: &mut Environment) {
-        if self.fraud_proofs.active_check.is_some() {
+    /// Has the host check the held proofs at a new tip, and a claim of each sender. One job takes
+    /// them all, so that many held proofs delay no claim for long.
+    pub(super) fn start_proof_checks(&mut self, env: &mut Environment) {
+        if !self.fraud_proofs.active_checks.is_empty() {
             return;
         }
         let height = env.tip.height;
-        let outdated = self.fraud_proofs.proven.values().find(|check| check.height < height);
-        let check = outdated.map(|&check| Check { sender: None, height, ..check });
-        let Some(check @ Check { proof, .. }) = check.or_else(|| self.take_claim(env)) else {
-            return;
-        };
-        let batch = self.logs[&proof.term].get_batch(&proof.batch_id);
-        let batch = batch.expect("a proof ends with its batch").clone();
-        env.actions.push(Action::VerifyEntry(batch, proof.entry_index));
-        self.fraud_proofs.active_check = Some(check);
+        let outdated = self.fraud_proofs.proven.values().filter(|check| check.height < height);
+        let mut checks =
+            Vec::from_iter(outdated.map(|&held| Check { sender: None, height, ..held }));
+        self.take_claims(env, &mut checks);
+        let entries = Vec::from_iter(checks.iter().map(|Check { proof, .. }| {
+            let batch = self.logs[&proof.term].get_batch(&proof.batch_id);
+            (batch.expect("a proof ends with its batch").clone(), proof.entry_index)
+        }));
+        env.actions.extend((!entries.is_empty()).then_some(Action::VerifyEntries(entries)));
+        self.fraud_proofs.active_checks = checks;
     }
 
-    /// Removes the first claim that can be checked now, and those before it that add nothing.
-    fn take_claim(&mut self, env: &mut Environment) -> Option<Check> {
+    /// Moves each sender's first claim that can be checked now to `checks`, and drops the claims
+    /// that add nothing.
+    fn take_claims(&mut self, env: &mut Environment, checks: &mut Vec<Check>) {
         let FraudProofs { claims, proven, .. } = &mut self.fraud_proofs;
         let height = env.tip.height;
-        claims.iter_mut().find_map(|(&sender, Claims { proofs, ready_time })| {
+        for (&sender, Claims { proofs, ready_time }) in claims {
             if proofs.is_empty() || !env.clock.has_reached(*ready_time) {
-                return None;
+                continue;
             }
-            let mut check = None;
+            let old_count = checks.len();
             proofs.retain(|&(proof, _)| {
-                let Some(log) = self.logs.get(&proof.term) else { return false };
+                let Some(log) = self.logs.get(&proof.term) else { return true };
                 let batch = log.get_batch(&proof.batch_id);
                 let Some(batch) = batch.filter(|batch| batch.header.check_height <= height) else {
                     return true;
@@ -104,33 +106,31 @@ impl Dissemination {
                 let end_sequence = proven.get(&proof.term).map_or(u32::MAX, |held| held.sequence);
                 let is_useful = (log.term.final_batch_count..end_sequence).contains(&sequence)
                     && (proof.entry_index as usize) < batch.payload.count_entries();
-                if is_useful && check.is_none() {
-                    check = Some(Check { proof, sender, sequence, height });
-                    return false;
-                }
-                is_useful
+                let is_due = is_useful
+                    && checks.len() == old_count
+                    && checks.iter().all(|check| check.proof.term != proof.term);
+                checks.extend(is_due.then_some(Check { proof, sender, sequence, height }));
+                is_useful && !is_due
             });
-            check
-        })
+        }
     }
 
-    /// Applies the verdict on the entry of the check in progress.
-    pub fn finish_proof_check(&mut self, env: &mut Environment, is_valid: bool) {
-        let Some(check @ Check { proof, sender, .. }) = self.fraud_proofs.active_check.take()
-        else {
-            return;
-        };
-        let held_proof = self.fraud_proofs.proven.get(&proof.term).map(|held| held.proof);
-        if !is_valid && self.is_batch_pending(env, &proof) {
-            self.set_proof(proof.term, Some(check));
-            if held_proof.is_none() {
-                self.relay_fraud_proof(env, proof.term);
+    /// Applies the `verdicts` on the entries of the checks in progress.
+    pub fn finish_proof_checks(&mut self, env: &mut Environment, verdicts: &[bool]) {
+        let checks = std::mem::take(&mut self.fraud_proofs.active_checks);
+        for (check @ Check { proof, sender, .. }, &is_valid) in checks.into_iter().zip(verdicts) {
+            let held_proof = self.fraud_proofs.proven.get(&proof.term).map(|held| held.proof);
+            if !is_valid && self.is_batch_pending(&proof) {
+                self.set_proof(proof.term, Some(check));
+                if held_proof.is_none() {
+                    self.relay_fraud_proof(env, proof.term);
+                }
+            } else if held_proof == Some(proof) {
+                self.set_proof(proof.term, None);
+            } else if sender.is_some() {
+                let claims = self.fraud_proofs.claims.entry(sender).or_default();
+                claims.ready_time = env.get_time() + env.limits.delay;
             }
-        } else if held_proof == Some(proof) {
-            self.set_proof(proof.term, None);
-        } else if sender.is_some() {
-            let claims = self.fraud_proofs.claims.entry(sender).or_default();
-            claims.ready_time = env.get_time() + env.limits.delay;
         }
     }
 
@@ -142,19 +142,18 @@ impl Dissemination {
         });
         let proofs = Vec::from_iter(self.fraud_proofs.proven.values().map(|check| check.proof));
         for proof in proofs {
-            if !self.is_batch_pending(env, &proof) {
+            if !self.is_batch_pending(&proof) {
                 self.set_proof(proof.term, None);
             }
         }
     }
 
-    /// Returns whether the batch of `proof` is stored, and a sharded height may still name it.
-    fn is_batch_pending(&self, env: &Environment, proof: &FraudProof) -> bool {
-        env.has_shards()
-            && self.logs.get(&proof.term).is_some_and(|log| {
-                let batch = log.get_batch(&proof.batch_id);
-                batch.is_some_and(|batch| batch.header.sequence >= log.term.final_batch_count)
-            })
+    /// Returns whether the batch of `proof` is stored, and not final.
+    fn is_batch_pending(&self, proof: &FraudProof) -> bool {
+        self.logs.get(&proof.term).is_some_and(|log| {
+            let batch = log.get_batch(&proof.batch_id);
+            batch.is_some_and(|batch| batch.header.sequence >= log.term.final_batch_count)
+        })
     }
 
     fn set_proof(&mut self, term: TermId, check: Option<Check>) {

@@ -171,7 +171,10 @@ impl Dissemination {
 
     pub fn finish_verification(&mut self, env: &Environment, verdicts: &[BatchVerdict]) {
         let proofs = self.verifier.finish_verification(&mut self.logs, verdicts, &mut self.reports);
-        proofs.into_iter().for_each(|proof| self.add_fraud_claim(env, None, proof));
+        // With one shard, every node finds an invalid entry by itself.
+        for proof in proofs.into_iter().filter(|_| env.has_shards()) {
+            self.add_fraud_claim(env, None, proof);
+        }
     }
 
     pub fn handle_message(&mut self, env: &mut Environment, peer: ValidatorId, message: Message) {
@@ -224,7 +227,7 @@ impl Dissemination {
             self.serve_batches(env, peer, vec![batch]);
         }
         self.poll_fetches(env);
-        self.start_proof_check(env);
+        self.start_proof_checks(env);
         for (peer, (term, sequence)) in self.puller.poll_requests(env, &self.trees) {
             self.send_message(env, &[peer], Content::BatchRequest(term, sequence));
         }
@@ -337,8 +340,7 @@ impl Dissemination {
             return false;
         }
         // This is no cause for a ban, since a correct peer's tip can still be of version 3.
-        if header.term.start_height >= env.tip.first_weighted_height && !batch.has_correct_weight()
-        {
+        if env.tip.has_weights && !batch.has_correct_weight() {
             return false;
         }
         if !env.verify_batch_signature(log.term.producer, id, &batch.signature)

@@ -227,7 +227,7 @@ mod tests {
         let members = (0..10_000).map(|id| (ValidatorId(id), Region(0))).collect();
         let tip = ChainTip {
             epoch_randomness: [None; 2],
-            first_weighted_height: Height(0),
+            has_weights: true,
             height: Height(1),
             timestamp_ms: 0,
             segments: Vec::new(),

@@ -189,9 +189,7 @@ impl Lane {
             check_height: env.tip.height,
             payload: payload.compute_reference(),
         };
-        if candidates.sum_ready_bytes(env, true) > header.get_weight() as usize / 2
-            && term.id.start_height >= env.tip.first_weighted_height
-        {
+        if candidates.sum_ready_bytes(env, true) > header.get_weight() as usize / 2 {
             header.set_backlog_flag();
         }
         // One large entry must not make the lane look silent.

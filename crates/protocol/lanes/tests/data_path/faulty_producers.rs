@@ -315,12 +315,16 @@ fn one_balance_pays_for_at_most_one_entry_in_each_lane() {
 }
 
 #[test]
-fn takes_a_batch_that_omits_its_surcharge_only_in_a_term_of_an_earlier_version() {
-    for (surcharge, first_weighted_height, is_accepted) in
-        [(128, 0, true), (0, 0, false), (127, 0, false), (129, 0, false), (0, 100, true)]
-    {
+fn takes_a_batch_that_omits_its_surcharge_only_after_a_block_of_an_earlier_version() {
+    for (surcharge, has_weights, is_accepted) in [
+        (128, true, true),
+        (0, true, false),
+        (127, true, false),
+        (129, true, false),
+        (0, false, true),
+    ] {
         let (mut network, term, node) = prepare_faulty_term(12);
-        network.set_first_weighted_height(Height(first_weighted_height));
+        network.set_weights(has_weights);
         let batch = sign_batch(&term, 0, LaneBatchId::ZERO, vec![create_group(1, 0, Height(60))]);
         let mut batch = LaneBatch::clone(&batch);
         batch.header.payload.surcharge = surcharge;

@@ -8,7 +8,7 @@ use dervanta_types::*;
 use crate::network::{Network, SECOND};
 use crate::node::{create_entry, forge_entry, sign_batch};
 
-const NODE_COUNT: u32 = 64;
+const VALIDATOR_COUNT: u32 = 64;
 
 struct Attack {
     network: Network,
@@ -20,7 +20,7 @@ struct Attack {
 impl Attack {
     /// Returns a paused network, and five batches that no node holds yet.
     fn prepare(forged_sequences: &[u32]) -> Self {
-        let mut network = Network::create_unfenced(NODE_COUNT);
+        let mut network = Network::create_unfenced(VALIDATOR_COUNT);
         network.is_paused = true;
         network.set_shard_count(8);
         let (term, mut previous_id) = (network.schedule.get_terms()[0], LaneBatchId::ZERO);
@@ -37,7 +37,7 @@ impl Attack {
     }
 
     fn list_correct_ids(&self) -> Vec<ValidatorId> {
-        (0..NODE_COUNT).map(ValidatorId).filter(|&id| id != self.term.producer).collect()
+        (0..VALIDATOR_COUNT).map(ValidatorId).filter(|&id| id != self.term.producer).collect()
     }
 
     fn push_batches(&mut self, recipients: &[ValidatorId]) {
@@ -74,12 +74,12 @@ impl Attack {
 
     /// Returns the number of messages with which every node relays one proof.
     fn count_mesh_links(&self) -> usize {
-        let ids = (0..NODE_COUNT).map(ValidatorId);
+        let ids = (0..VALIDATOR_COUNT).map(ValidatorId);
         ids.map(|id| self.network.topology.list_mesh_peers(id).len()).sum()
     }
 }
 
-const CORRECT_COUNT: usize = NODE_COUNT as usize - 1;
+const CORRECT_COUNT: usize = VALIDATOR_COUNT as usize - 1;
 
 #[test]
 fn every_node_relays_one_proof_of_a_term_with_many_forgeries() {
@@ -151,7 +151,7 @@ fn false_proofs_cost_one_check_in_a_network_delay_and_no_ban() {
         attack.network.run_for(SECOND / 500);
     }
     let node = &attack.network.nodes[&id];
-    assert!((1..=5).contains(&node.proof_check_count), "{} checks", node.proof_check_count);
+    assert!((1..=5).contains(&node.proof_job_count), "{} checks", node.proof_job_count);
     assert_eq!((node.fraud_sequence, node.banned_peers.len()), (None, 0));
     assert_eq!(attack.network.fraud_proof_count, 0);
 }
@@ -164,4 +164,29 @@ fn proof_reaches_every_node_within_two_network_delays_of_the_batch() {
     attack.push_batches(&attack.list_correct_ids());
     attack.network.run_for(SECOND);
     assert_eq!(attack.count_nodes_with_proof(Some(0)), CORRECT_COUNT);
+}
+
+/// A set that shrinks to one shard still holds the batches of which each node has verified a part.
+#[test]
+fn proof_outlasts_the_shards() {
+    let mut attack = Attack::prepare(&[2]);
+    attack.publish_batches();
+    attack.network.set_shard_count(1);
+    assert_eq!(attack.count_nodes_with_proof(Some(2)), CORRECT_COUNT);
+}
+
+#[test]
+fn one_job_checks_the_proofs_of_all_terms_after_a_block() {
+    let mut attack = Attack::prepare(&[]);
+    let id = attack.network.list_non_producers()[0];
+    for term in attack.network.schedule.get_terms().to_vec() {
+        let batch =
+            sign_batch(&term, 0, LaneBatchId::ZERO, vec![forge_entry(create_entry(1, 0, 100))]);
+        attack.network.inject_message(term.producer, id, Content::Push(batch));
+    }
+    attack.network.run_for(3 * SECOND);
+    let old_count = attack.network.nodes[&id].proof_job_count;
+    assert!(old_count >= 2, "old_count is {old_count}");
+    attack.network.execute_empty_block();
+    assert_eq!(attack.network.nodes[&id].proof_job_count, old_count + 1);
 }

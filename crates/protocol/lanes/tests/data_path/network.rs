@@ -67,7 +67,7 @@ pub struct Network {
     pub has_replay_check: bool,
     /// Whether a block holds at most `max_block_bytes`.
     pub has_block_limit: bool,
-    first_weighted_height: Height,
+    has_weights: bool,
     /// Node `i` is in shard `i % shard_count`.
     shard_count: usize,
     /// Number of fraud proofs that all nodes have sent.
@@ -149,7 +149,7 @@ impl Network {
             has_admission_control: false,
             has_replay_check: false,
             has_block_limit: false,
-            first_weighted_height: Height(0),
+            has_weights: true,
             shard_count: 1,
             fraud_proof_count: 0,
             key_change_height: Height(u64::MAX),
@@ -393,8 +393,8 @@ impl Network {
         self.time = end_time;
     }
 
-    pub fn set_first_weighted_height(&mut self, height: Height) {
-        self.first_weighted_height = height;
+    pub fn set_weights(&mut self, has_weights: bool) {
+        self.has_weights = has_weights;
         self.execute_empty_block();
     }
 
@@ -434,7 +434,7 @@ impl Network {
             },
             segments: self.segments.clone(),
             parameters: self.parameters.clone(),
-            first_weighted_height: self.first_weighted_height,
+            has_weights: self.has_weights,
             local_id,
             slices: SliceSet::from_shard(local_id.to_index() % self.shard_count, self.shard_count),
             schedule: self.schedule.clone(),
@@ -624,14 +624,13 @@ impl Network {
                 peers.into_iter().for_each(|peer| self.connect_nodes(id, peer))
             }
             Action::BanPeer { peer, .. } => _ = node.banned_peers.insert(peer),
-            Action::VerifyEntry(batch, index) => {
-                node.proof_check_count += 1;
-                let is_valid =
-                    self.verify_entry(&batch.payload.decode_entry_at(index as usize), true);
-                self.schedule_event(
-                    answer_time,
-                    Event::Input(id, Input::EntryVerified { is_valid }),
-                );
+            Action::VerifyEntries(entries) => {
+                node.proof_job_count += 1;
+                let verdicts = entries.iter().map(|(batch, index)| {
+                    self.verify_entry(&batch.payload.decode_entry_at(*index as usize), true)
+                });
+                let input = Input::EntriesVerified(verdicts.collect());
+                self.schedule_event(answer_time, Event::Input(id, input));
             }
             Action::VerifyBatches(batches, slices) => {
                 let verdicts = batches.iter().map(|batch| self.verify_batch(batch, slices));

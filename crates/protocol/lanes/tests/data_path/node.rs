@@ -183,7 +183,7 @@ pub struct Node {
     pub banned_peers: BTreeSet<ValidatorId>,
     pub admission_limit: Option<AdmissionLimit>,
     pub verification_count: usize,
-    pub proof_check_count: usize,
+    pub proof_job_count: usize,
     /// From the newest [`LaneEvent::FraudProven`](dervanta_lanes::LaneEvent::FraudProven) of any term.
     pub fraud_sequence: Option<u32>,
 }
@@ -214,7 +214,7 @@ impl Node {
             banned_peers: BTreeSet::new(),
             admission_limit: None,
             verification_count: 0,
-            proof_check_count: 0,
+            proof_job_count: 0,
             fraud_sequence: None,
         }
     }

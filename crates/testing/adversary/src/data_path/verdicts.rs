@@ -11,7 +11,7 @@ pub fn filter_input(env: &Environment, input: &mut Input) {
     let skips_verification = || env.control.trigger_action(Behaviour::SkipVerification);
     match input {
         Input::BatchesVerified(verdicts) if skips_verification() => verdicts.fill(Ok(())),
-        Input::EntryVerified { is_valid } if skips_verification() => *is_valid = true,
+        Input::EntriesVerified(verdicts) if skips_verification() => verdicts.fill(true),
         _ => {}
     }
 }
