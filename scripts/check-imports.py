@@ -2,16 +2,19 @@
 """Fails if a crate depends on a higher layer, or if sibling modules import each other in a cycle.
 
 A module's imports include those of its submodules. A parent and its children may import each other.
+In the TypeScript SDK, each file and each directory is a module, and an import of types counts too.
 """
 
 import re
 import sys
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cache
 from pathlib import Path
 
-CRATES_DIRECTORY = Path(__file__).resolve().parent.parent / "crates"
+ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
+CRATES_DIRECTORY = ROOT_DIRECTORY / "crates"
+SDK_DIRECTORY = ROOT_DIRECTORY / "web/sdk/src"
 LAYERS = ["protocol", "runtime", "tools", "testing"]
 IGNORED_TEXT = re.compile(
     r"//[^\n]*|^#\[cfg\((?:all\()?test[^\n]*\nmod \w+ \{.*?^\}", re.MULTILINE | re.DOTALL
@@ -20,8 +23,11 @@ DEFINITION = re.compile(
     r"^(?:pub\S* )?(?:const |async )?(?:struct|enum|trait|type|fn|const|static) (\w+)", re.MULTILINE
 )
 UNQUALIFIED_NAME = re.compile(r"(?<!::)\b\w+")
+TYPESCRIPT_IMPORT = re.compile(r"\b(?:from |import[ (])'(\.[^']*)\.js'")
 
 ModulePath = tuple[str, ...]
+# The importing module, the imported module, and the name of what is imported.
+Import = tuple[ModulePath, ModulePath, str]
 
 
 def read_modules(source_directory: Path) -> dict[ModulePath, str]:
@@ -94,15 +100,28 @@ def iter_imports(
                 break
 
 
-def iter_cyclic_imports(source_directory: Path) -> Iterator[str]:
-    """Describes each import that is part of a cycle."""
+def iter_crate_imports(source_directory: Path) -> Iterator[Import]:
+    """Yields the imports between the modules of a crate."""
     modules = read_modules(source_directory)
-    graph: dict[ModulePath, dict[ModulePath, set[str]]] = {}
     for module in modules:
-        for target, name in iter_imports(module, modules):
-            pairs = enumerate(zip(module, target, strict=False), 1)
-            if depth := next((depth for depth, (left, right) in pairs if left != right), 0):
-                graph.setdefault(module[:depth], {}).setdefault(target[:depth], set()).add(name)
+        yield from ((module, target, name) for target, name in iter_imports(module, modules))
+
+
+def iter_typescript_imports(source_directory: Path) -> Iterator[Import]:
+    """Yields the relative imports of each file in `source_directory`."""
+    for path in source_directory.rglob("*.ts"):
+        for specifier in TYPESCRIPT_IMPORT.findall(path.read_text()):
+            target = (path.parent / f"{specifier}.ts").resolve().relative_to(source_directory)
+            yield path.relative_to(source_directory).parts, target.parts, f"{target} in {path.name}"
+
+
+def iter_cyclic_imports(all_imports: Iterable[Import]) -> Iterator[str]:
+    """Describes each import that is part of a cycle."""
+    graph: dict[ModulePath, dict[ModulePath, set[str]]] = {}
+    for module, target, name in all_imports:
+        pairs = enumerate(zip(module, target, strict=False), 1)
+        if depth := next((depth for depth, (left, right) in pairs if left != right), 0):
+            graph.setdefault(module[:depth], {}).setdefault(target[:depth], set()).add(name)
     for source, imports in sorted(graph.items()):
         for target, names in sorted(imports.items()):
             reached, frontier = set[ModulePath](), {target}
@@ -114,7 +133,7 @@ def iter_cyclic_imports(source_directory: Path) -> Iterator[str]:
 
 
 def iter_violations() -> Iterator[str]:
-    """Checks every crate outside the testing layer."""
+    """Checks every crate outside the testing layer, and the TypeScript SDK."""
     paths = sorted(CRATES_DIRECTORY.glob("*/*/Cargo.toml"))
     manifests = {path.parent: tomllib.loads(path.read_text()) for path in paths}
     layers = {value["package"]["name"]: path.parent.name for path, value in manifests.items()}
@@ -125,8 +144,10 @@ def iter_violations() -> Iterator[str]:
         for name in manifest.get("dependencies", {}):
             if LAYERS.index(layers.get(name, layer)) > LAYERS.index(layer):
                 yield f"{layer}/{directory.name} depends on {name} of the layer {layers[name]}"
-        for description in iter_cyclic_imports(directory / "src"):
+        for description in iter_cyclic_imports(iter_crate_imports(directory / "src")):
             yield f"{layer}/{directory.name} has a cycle in which {description}"
+    for description in iter_cyclic_imports(iter_typescript_imports(SDK_DIRECTORY)):
+        yield f"the TypeScript SDK has a cycle in which {description}"
 
 
 if __name__ == "__main__":

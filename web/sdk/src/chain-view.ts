@@ -1,10 +1,9 @@
 /** A client's verified view of the chain: its highest state, and the group keys that it follows. */
 
+import { AncestorIds } from './ancestor-ids.js';
 import { VerificationError } from './errors.js';
 import type { Endpoints } from './network/endpoints.js';
 import { type NodeClient, requireNodeFault } from './network/node-client.js';
-import { AncestorIds } from './reads/ancestor-ids.js';
-import type { PrefetchedState } from './reads/genesis.js';
 import type { CertifiedState, StateStatement } from './schema/chain.js';
 import { checkArgument, U53 } from './schema/codec.js';
 import { STATE_RESPONSE } from './schema/responses.js';
@@ -20,6 +19,12 @@ const MIN_SYNCED_AGE_MS = 15_000;
 const CLOCK_SKEW_MS = 10_000;
 /** Time for which a read waits for the states of other nodes. */
 const CROSS_CHECK_TIMEOUT_MS = 1000;
+
+/** An unverified state, which saves the first transaction of a client a round trip. */
+export interface PrefetchedState {
+  node: NodeClient;
+  state: CertifiedState;
+}
 
 /** Limits on the age of current state. */
 export interface FreshnessOptions {

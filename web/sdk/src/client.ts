@@ -32,6 +32,7 @@ import {
   type OrderedResult,
   OrderedSend,
 } from './calls/ordered-sender.js';
+import type { GroupStep } from './calls/parties.js';
 import { type PredictedFailure, predictEffect } from './calls/precheck.js';
 import { Reader } from './calls/reader.js';
 import { getMintableCount } from './calls/reservations.js';
@@ -74,18 +75,17 @@ import {
   KEY_HISTORY_TABLE,
 } from './schema/proofs.js';
 import type { Transaction, TransactionBody } from './schema/transaction.js';
+import { checkOptions, copyOptions } from './schema/unknown-keys.js';
 import type { SendResult } from './send/send.js';
 import type { CallOptions } from './timing.js';
 import { copyData } from './transaction/copy.js';
 import type { AccountEffect } from './transaction/effects.js';
 import { computeTransactionId } from './transaction/encoding.js';
 import type { Quote } from './transaction/fees.js';
-import type { GroupStep } from './transaction/parties.js';
 import type { Signer } from './transaction/signer.js';
 import { type Checkpoint, convertCheckpointOption } from './trust/checkpoint.js';
 import { checkKeyList } from './trust/key-path.js';
 import { fetchKeyPath, type TrustOptions, TrustRoot } from './trust/trust-root.js';
-import { checkOptions, copyOptions } from './unknown-keys.js';
 import { UnverifiedReader } from './unverified.js';
 import type { VerifiedTickets } from './verify/account-tickets.js';
 import type { VerifiedBeacon } from './verify/beacon.js';

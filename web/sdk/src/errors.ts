@@ -1,6 +1,17 @@
 /** Errors of one check, of one node, and of a call over all nodes. */
 
-import type { ApiError } from './schema/responses.js';
+import { formatCount } from './plural.js';
+
+/** Body of an error response. */
+export interface ApiError {
+  /** Stable identifier, such as `insufficient_fee`. */
+  code: string;
+  message: string;
+  /** Final height of the node. */
+  height: number;
+  /** If an index answers `pruned`: the first height that it covers. */
+  firstHeight?: number | null;
+}
 
 /** Base class of every error of the SDK. An aborted call throws its signal's reason instead. */
 export class DervantaError<Code extends string = string> extends Error {
@@ -179,6 +190,14 @@ export function requireField<T>(value: T | null | undefined, fieldName: string):
     throw new VerificationError('missing_field', `the response has no ${fieldName}`);
   }
   return value;
+}
+
+/** Fails unless a response has the `expected` number of entries. */
+export function checkEntryCount(expected: number, actual: number): void {
+  if (actual !== expected) {
+    const message = `the response has ${formatCount(actual, 'entry', 'entries')}; expected ${expected}`;
+    throw new VerificationError('entry_count_mismatch', message);
+  }
 }
 
 /** Fails with `reason` for the argument at `path`, unless `isValid`. */

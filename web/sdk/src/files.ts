@@ -2,7 +2,7 @@
 
 import { parseJson } from './schema/codec.js';
 import { BOND_REQUEST, type BondRequest, EVIDENCE, type Evidence } from './schema/operation.js';
-import { rejectUnreadKeys } from './unknown-keys.js';
+import { rejectUnreadKeys } from './schema/unknown-keys.js';
 
 /** Parses the file that `dervanta init --owner` writes, for a `bond` operation. */
 export function parseBondRequest(text: string): BondRequest {

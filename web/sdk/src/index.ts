@@ -28,14 +28,15 @@ export {
   type Odds,
 } from './draw.js';
 export {
+  type ApiError,
   ClientError,
   DervantaError,
   FormatError,
   NodeError,
   NotAnchoredError,
   redactUrl,
-  ResponseError,
   RefusalError,
+  ResponseError,
   VerificationError,
   WalletError,
 } from './errors.js';
@@ -54,7 +55,7 @@ export {
   type OutcomeOdds,
   type TableStock,
 } from './prize-table.js';
-export { getProtocolVersion } from './protocol-version.js';
+export { getProtocolVersion } from './schema/protocol-version.js';
 export type { Statement, StatementPeriod } from './reads/statements.js';
 export { dividePrice, findListing, type PriceShares } from './sale.js';
 export type {
@@ -143,7 +144,6 @@ export type {
   WithId,
 } from './schema/marketplace.js';
 export type { BondRequest, Conflict, Evidence, Operation } from './schema/operation.js';
-export type { ApiError } from './schema/responses.js';
 export {
   listPreconditions,
   MAX_ACCEPTED_VERSION_COUNT,
@@ -195,7 +195,7 @@ export {
   type Step,
 } from './transaction/group.js';
 export { getListingVersion } from './transaction/own-listings.js';
-export type { GroupStep, PartyOptions } from './transaction/parties.js';
+export type { GroupStep, PartyOptions } from './calls/parties.js';
 export {
   type ItemVersion,
   listRequiredPreconditions,

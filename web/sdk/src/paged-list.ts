@@ -11,10 +11,8 @@ import {
   type Parser,
   U53,
 } from './schema/codec.js';
+import { MAX_PAGE_SIZE } from './schema/history.js';
 import type { CallOptions } from './timing.js';
-
-/** Maximum number of entries in one page. */
-export const MAX_PAGE_SIZE = 200;
 
 /** Consecutive entries of a list. */
 export interface Page<T> {

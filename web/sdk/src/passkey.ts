@@ -3,8 +3,8 @@
 import { randomBytes, utf8ToBytes } from '@noble/hashes/utils.js';
 import { hashParts } from './crypto/hash.js';
 import { WalletError } from './errors.js';
+import { checkOptions } from './schema/unknown-keys.js';
 import type { CallOptions } from './timing.js';
-import { checkOptions } from './unknown-keys.js';
 import { Wallet } from './wallet.js';
 
 /** Neither value may ever change. They omit the chain ID, so that a key survives a relaunch. */

@@ -18,10 +18,11 @@ import type { PlayId } from './schema/market.js';
 import { PLAY_RESPONSE } from './schema/market-proofs.js';
 import { RECEIPTS_RESPONSE } from './schema/responses.js';
 import type { TransactionBody } from './schema/transaction.js';
+import { checkOptions, copyOptions } from './schema/unknown-keys.js';
 import type { CallOptions } from './timing.js';
 import { computeTransactionId } from './transaction/encoding.js';
+import { checkStateRoot, computeStateRoot } from './trust/state-checks.js';
 import { TrustRoot } from './trust/trust-root.js';
-import { checkOptions, copyOptions } from './unknown-keys.js';
 import {
   type DrawOptions,
   getBeaconHeight,
@@ -36,7 +37,6 @@ import {
   verifyFinishedDraw,
   verifyReceipt,
 } from './verify/proofs.js';
-import { checkStateRoot, computeStateRoot } from './verify/state.js';
 
 /** Settings of a {@link PreviousChain}, whose `endpoints` are archives of the replaced chain. */
 export interface PreviousChainOptions extends EndpointOptions, CallOptions {

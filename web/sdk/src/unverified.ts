@@ -8,7 +8,6 @@ import {
   definePage,
   type HistoryOptions,
   type ListOptions,
-  MAX_PAGE_SIZE,
   PagedList,
 } from './paged-list.js';
 import { fetchStatementPage, type StatementPeriod } from './reads/statements.js';
@@ -30,6 +29,7 @@ import {
 } from './schema/codec.js';
 import { COLLECTION, type Collection } from './schema/collection.js';
 import { DRAW, type Draw, type DrawStatus, type Purchase } from './schema/draw.js';
+import { MAX_PAGE_SIZE } from './schema/history.js';
 import { ACCOUNT, type Account, ITEM, type Item } from './schema/ledger.js';
 import {
   ASSET,
@@ -77,8 +77,8 @@ import {
   WINNERS_RESPONSE,
   type WinnersResponse,
 } from './schema/api.js';
+import { checkOptions, copyOptions } from './schema/unknown-keys.js';
 import type { CallOptions } from './timing.js';
-import { checkOptions, copyOptions } from './unknown-keys.js';
 
 const PAGE_SIZE = defineInteger(1, MAX_PAGE_SIZE);
 const LISTING_FILTER = defineRecord({

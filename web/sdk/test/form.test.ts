@@ -1,6 +1,7 @@
 /** Mistakes that need no state to be detected. */
 
 import { expect, test } from 'vitest';
+import { createPlan } from '../src/calls/parties.js';
 import {
   describeBody,
   type DrawRule,
@@ -12,7 +13,6 @@ import {
   Wallet,
 } from '../src/index.js';
 import { createBody } from '../src/transaction/body.js';
-import { createPlan } from '../src/transaction/parties.js';
 
 const CHAIN_ID = '07'.repeat(32);
 const CONTEXT = { height: 1, roundIntervalMs: 5000, prices: { spaceUnit: 1n, stateByte: 1n } };

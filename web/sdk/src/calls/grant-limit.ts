@@ -1,7 +1,7 @@
 /** The expired grants that a new one would replace. No proof lists the grants of an account. */
 
 import { ClientError } from '../errors.js';
-import { MAX_PAGE_SIZE } from '../paged-list.js';
+import { MAX_PAGE_SIZE } from '../schema/history.js';
 import { MAX_LIVE_GRANT_COUNT } from '../schema/market.js';
 import type { CallOptions } from '../timing.js';
 import type { Step } from '../transaction/group.js';

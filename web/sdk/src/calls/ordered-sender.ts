@@ -13,6 +13,7 @@ import type { Operation } from '../schema/operation.js';
 import type { Failure } from '../schema/outcome.js';
 import { ACCOUNT_TABLE, CHANNEL_TABLE } from '../schema/proofs.js';
 import { CHANNEL, type Transaction, type TransactionBody } from '../schema/transaction.js';
+import { copyOptions } from '../schema/unknown-keys.js';
 import { DEFAULT_TIMEOUT_MS, type SendResult } from '../send/send.js';
 import { checkDuration, Deadline } from '../timing.js';
 import { createBody, OFFLINE_CONTEXT } from '../transaction/body.js';
@@ -20,10 +21,8 @@ import { ChannelLog, computeRequestDigest } from '../transaction/channel-log.js'
 import { copyData } from '../transaction/copy.js';
 import { computeTransactionId } from '../transaction/encoding.js';
 import { measureTransaction } from '../transaction/fees.js';
-import { createPlan } from '../transaction/parties.js';
 import { isReference, listIds } from '../transaction/references.js';
 import type { Signer } from '../transaction/signer.js';
-import { copyOptions } from '../unknown-keys.js';
 import {
   hasOwner,
   listUnversionedItems,
@@ -34,6 +33,7 @@ import {
   selectVersions,
 } from './item-versions.js';
 import { ListCheck } from './list-check.js';
+import { createPlan } from './parties.js';
 import type { Reader } from './reader.js';
 import type { Sender, SignOptions } from './sender.js';
 

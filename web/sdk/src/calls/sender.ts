@@ -2,6 +2,7 @@
 
 import { ClientError, FormatError, RefusalError } from '../errors.js';
 import type { Transaction, TransactionBody } from '../schema/transaction.js';
+import { copyOptions } from '../schema/unknown-keys.js';
 import { Semaphore } from '../semaphore.js';
 import { Pacing } from '../send/pacing.js';
 import { SendQueue } from '../send/queue.js';
@@ -17,19 +18,10 @@ import {
   quoteBody,
 } from '../transaction/fees.js';
 import { createUnsignedTransaction, listSigners, type Plan } from '../transaction/group.js';
-import {
-  createPlan,
-  type GroupStep,
-  listParties,
-  type Party,
-  type PartyOptions,
-  signAsParties,
-} from '../transaction/parties.js';
 import { addOwnListings, signInCallOrder } from '../transaction/own-listings.js';
 import { copyPreconditionOptions, PRECONDITION_OPTION_KEYS } from '../transaction/preconditions.js';
 import type { KeyCheck } from '../transaction/refusals.js';
 import { hasInvalidSignature, Signer } from '../transaction/signer.js';
-import { copyOptions } from '../unknown-keys.js';
 import { confirmExpiry, type SignedSendOptions } from './expiries.js';
 import {
   listUnversionedItems,
@@ -37,6 +29,14 @@ import {
   readOwnedItems,
   selectVersions,
 } from './item-versions.js';
+import {
+  createPlan,
+  type GroupStep,
+  listParties,
+  type Party,
+  type PartyOptions,
+  signAsParties,
+} from './parties.js';
 import { canPrizeRemoveFailure, waitForNextBlock } from './pending-prizes.js';
 import {
   fetchPurchasedDraws,

@@ -1,9 +1,15 @@
 /** Submission to one node, and the classification of its answer. */
 
-import { type DervantaError, NodeError, requireField, ResponseError } from '../errors.js';
+import {
+  type ApiError,
+  checkEntryCount,
+  type DervantaError,
+  NodeError,
+  requireField,
+  ResponseError,
+} from '../errors.js';
 import type { Hex } from '../schema/codec.js';
-import { type ApiError, SUBMIT_RESPONSE } from '../schema/responses.js';
-import { checkEntryCount } from '../verify/proofs.js';
+import { SUBMIT_RESPONSE } from '../schema/responses.js';
 import { type NodeClient, requireNodeFault } from './node-client.js';
 
 /** The API errors that call a transaction invalid. */

@@ -3,9 +3,9 @@
  * connections to a host, so a long poll for each send would block further submissions and all reads.
  */
 
+import { checkEntryCount } from '../errors.js';
 import type { Hex } from '../schema/codec.js';
 import { RECEIPTS_RESPONSE } from '../schema/responses.js';
-import { checkEntryCount } from '../verify/proofs.js';
 import type { NodeClient } from './node-client.js';
 
 /** Minimum time between requests that bring no outcome, in case a node ignores `wait_ms`. */

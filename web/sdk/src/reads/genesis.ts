@@ -1,7 +1,7 @@
 /** The first read of a client. */
 
+import type { PrefetchedState } from '../chain-view.js';
 import type { NodeClient } from '../network/node-client.js';
-import type { CertifiedState } from '../schema/chain.js';
 import type { Hex } from '../schema/codec.js';
 import { GENESIS, GENESIS_QUERY, type Genesis } from '../schema/genesis.js';
 import { STATE_RESPONSE } from '../schema/responses.js';
@@ -10,12 +10,6 @@ import { checkGenesis } from '../verify/genesis.js';
 
 /** Time by which the state may follow the genesis header. After it, a hedged read is faster. */
 const PREFETCH_TIMEOUT_MS = 300;
-
-/** An unverified state, which saves the first transaction of a client a round trip. */
-export interface PrefetchedState {
-  node: NodeClient;
-  state: CertifiedState;
-}
 
 /** Returns the genesis header of `chainId`, and requests the node's state at the same time. */
 export async function fetchGenesis(

@@ -1,9 +1,9 @@
 /** Reads of blocks, beacons and finished draws of any age, under the history root of a current state. */
 
+import type { BlockReference } from '../ancestor-ids.js';
 import { removeRightSiblings } from '../crypto/merkle.js';
-import { requireField } from '../errors.js';
+import { checkEntryCount, requireField } from '../errors.js';
 import type { NodeRequest } from '../network/node-client.js';
-import { MAX_PAGE_SIZE } from '../paged-list.js';
 import { BEACON, type Beacon } from '../schema/chain.js';
 import { checkObject, type Codec, defineRecord, type Hex, retainJson } from '../schema/codec.js';
 import { PURCHASES_PER_LEAF } from '../schema/draw.js';
@@ -11,6 +11,7 @@ import {
   FINISHED_DRAW_PROOF,
   HISTORY_PROOF,
   type HistoryLeaf,
+  MAX_PAGE_SIZE,
   TICKET_PROOF,
 } from '../schema/history.js';
 import type { LeafProof } from '../schema/proofs.js';
@@ -24,13 +25,7 @@ import {
   verifyFirstBeacon,
 } from '../verify/beacon.js';
 import { type VerifiedHeader, verifyHeader } from '../verify/header.js';
-import {
-  checkEntryCount,
-  checkHeight,
-  verifyFinishedDraw,
-  verifyHistory,
-} from '../verify/proofs.js';
-import type { BlockReference } from './ancestor-ids.js';
+import { checkHeight, verifyFinishedDraw, verifyHistory } from '../verify/proofs.js';
 import { type Attempt, CONCURRENT_REQUEST_COUNT } from './attempt.js';
 import { retryPage } from './page-retries.js';
 

@@ -6,11 +6,11 @@ import { defineRecord, type Parser, retainJson } from '../schema/codec.js';
 import { GENESIS, GENESIS_QUERY } from '../schema/genesis.js';
 import { HISTORY_PROOF } from '../schema/history.js';
 import { KEY_PATH } from '../schema/key-path.js';
+import { createUntrustedGroupError } from '../trust/state-checks.js';
 import { hasLongSteps, PARTIAL_PATH_STEP_COUNT } from '../trust/trust-root.js';
 import type { VerifiedTickets } from '../verify/account-tickets.js';
 import { getBeaconHeight } from '../verify/draw.js';
 import { openPlayerProof, verifyPlayerProof } from '../verify/draw-proof.js';
-import { createUntrustedGroupError } from '../verify/state.js';
 import type { Attempt } from './attempt.js';
 import { fetchTicketProof } from './history.js';
 

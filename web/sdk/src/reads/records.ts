@@ -1,6 +1,6 @@
 /** Reads of the state's records. */
 
-import { requireField, ResponseError, VerificationError } from '../errors.js';
+import { checkEntryCount, requireField, ResponseError, VerificationError } from '../errors.js';
 import { definePage } from '../paged-list.js';
 import type { CertifiedState } from '../schema/chain.js';
 import { defineRecord, type Hex, U32 } from '../schema/codec.js';
@@ -11,7 +11,7 @@ import { defineMarketResponse, type MarketTable } from '../schema/market-proofs.
 import { ACCOUNT_TABLE, type Table } from '../schema/proofs.js';
 import { defineRecordResponse, TICKET_PAGE, TICKET_PAGE_SIZE } from '../schema/responses.js';
 import { verifyMarketRecord } from '../verify/market.js';
-import { checkEntryCount, verifyRecord } from '../verify/proofs.js';
+import { verifyRecord } from '../verify/proofs.js';
 import { type Attempt, CONCURRENT_REQUEST_COUNT } from './attempt.js';
 import { fetchFinishedDraw } from './history.js';
 import { retryPage } from './page-retries.js';

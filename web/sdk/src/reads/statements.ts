@@ -1,13 +1,14 @@
 /** Reads of statements and of past balances, from an indexed node. */
 
-import { requireField, VerificationError } from '../errors.js';
-import { definePage, MAX_PAGE_SIZE, type Page, PagedList } from '../paged-list.js';
+import { checkEntryCount, requireField, VerificationError } from '../errors.js';
+import { definePage, type Page, PagedList } from '../paged-list.js';
 import { STATEMENT_ROW, type StatementRow } from '../schema/api.js';
 import { BALANCES_RESPONSE } from '../schema/balances.js';
 import { defineRecord, type Hex, U53 } from '../schema/codec.js';
+import { MAX_PAGE_SIZE } from '../schema/history.js';
 import { ACCOUNT_TABLE } from '../schema/proofs.js';
-import { checkEntryCount, verifyRecord } from '../verify/proofs.js';
-import { checkStateRoot, computeStateRoot } from '../verify/state.js';
+import { checkStateRoot, computeStateRoot } from '../trust/state-checks.js';
+import { verifyRecord } from '../verify/proofs.js';
 import type { Attempt } from './attempt.js';
 import { retryPage } from './page-retries.js';
 

@@ -1,7 +1,6 @@
 /** The file that `dervanta draw export` writes, in format versions 1 and 2. */
 
 import { FormatError } from '../errors.js';
-import { checkKeys } from '../unknown-keys.js';
 import { BEACON, CERTIFIED_STATE, MERKLE_ROOT } from './chain.js';
 import {
   checkObject,
@@ -31,6 +30,7 @@ import {
   WINNERS,
 } from './draw.js';
 import { defineLeafProof, DRAW_TABLE } from './proofs.js';
+import { checkKeys } from './unknown-keys.js';
 
 const DRAW_PROOF_VERSION = 2;
 /** Maximum number of characters in a proof. */

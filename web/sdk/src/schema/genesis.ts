@@ -1,6 +1,5 @@
 /** The genesis header, in the format of each protocol version. */
 
-import { LATEST_PROTOCOL_VERSION } from '../protocol-version.js';
 import {
   BOND_TOTALS,
   GROUP_KEYS,
@@ -25,6 +24,7 @@ import {
   U53,
   U64,
 } from './codec.js';
+import { LATEST_PROTOCOL_VERSION } from './protocol-version.js';
 
 /** The newest format of a header, which only a relaunched chain has. */
 const RELAUNCH_GENESIS_VERSION = 3;

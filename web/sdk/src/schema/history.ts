@@ -1,6 +1,5 @@
 /** The history tree, which proves everything that was ever final from any later state. */
 
-import { MAX_PAGE_SIZE } from '../paged-list.js';
 import {
   GROUP_KEY,
   GROUP_KEYS,
@@ -28,6 +27,9 @@ import {
 import { DRAW, type Draw, TICKET_LEAF } from './draw.js';
 import { GROUP_OUTCOME, type GroupOutcome, OUTCOME, type Outcome } from './outcome.js';
 import { defineLeafProof, type LeafProof } from './proofs.js';
+
+/** Maximum number of entries in one page. */
+export const MAX_PAGE_SIZE = 200;
 
 /** The identity of a final block, and the group that its beacon selects. */
 export interface BlockRecord {

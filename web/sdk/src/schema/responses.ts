@@ -1,5 +1,6 @@
 /** The responses that verified reads and sends use. */
 
+import type { ApiError } from '../errors.js';
 import { CERTIFIED_STATE, type CertifiedState } from './chain.js';
 import {
   type Codec,
@@ -18,17 +19,6 @@ import { defineLeafProof, type Table } from './proofs.js';
 /** Maximum number of purchases in one page of a ticket list. */
 export const TICKET_PAGE_SIZE = 10_000;
 const MAX_RESULT_COUNT = 1000;
-
-/** Body of an error response. */
-export interface ApiError {
-  /** Stable identifier, such as `insufficient_fee`. */
-  code: string;
-  message: string;
-  /** Final height of the node. */
-  height: number;
-  /** If an index answers `pruned`: the first height that it covers. */
-  firstHeight?: number | null;
-}
 
 export const API_ERROR = defineRecord<Required<ApiError>>({
   code: defineString(64),

@@ -1,12 +1,12 @@
 /** What is known about one transaction, and the outcomes that follow from it. */
 
-import { FormatError, requireField } from '../errors.js';
+import { type ApiError, FormatError, requireField } from '../errors.js';
 import type { Admission } from '../network/admission.js';
 import type { Endpoint } from '../network/endpoints.js';
 import type { CertifiedState } from '../schema/chain.js';
 import type { Hex } from '../schema/codec.js';
 import type { Created, Failure } from '../schema/outcome.js';
-import type { ApiError, ReceiptResult } from '../schema/responses.js';
+import type { ReceiptResult } from '../schema/responses.js';
 import type { Transaction } from '../schema/transaction.js';
 import {
   computeTransactionId,

@@ -9,7 +9,7 @@ import { MAX_SHARE_PPM } from '../schema/collection.js';
 import { type DrawRule, type DrawTerms, MAX_WINNER_COUNT } from '../schema/draw.js';
 import { getAssignedKey, OPERATION, type Operation } from '../schema/operation.js';
 import { findExtension, type TransactionBody } from '../schema/transaction.js';
-import { checkEncodedKeys, checkKeys } from '../unknown-keys.js';
+import { checkEncodedKeys, checkKeys } from '../schema/unknown-keys.js';
 import { measureTransaction } from './fees.js';
 import { describeBody, type Plan, type Step } from './group.js';
 import { checkMarketOperation, checkMarketPlan } from './market-form.js';

@@ -21,7 +21,7 @@ import {
   type Precondition,
   type SignerId,
 } from '../schema/transaction.js';
-import { checkEncodedKeys } from '../unknown-keys.js';
+import { checkEncodedKeys } from '../schema/unknown-keys.js';
 import { areSignersEqual, type Step } from './group.js';
 import { isReference, listIds } from './references.js';
 

@@ -14,7 +14,7 @@ import {
   type Transaction,
   type TransactionBody,
 } from '../schema/transaction.js';
-import { checkEncodedKeys, copyOptions } from '../unknown-keys.js';
+import { checkEncodedKeys, copyOptions } from '../schema/unknown-keys.js';
 import { type BodyOptions, createBody, OFFLINE_CONTEXT } from './body.js';
 import { recordChannelNumbers } from './channel-log.js';
 import { copyData } from './copy.js';

@@ -3,7 +3,6 @@
 import { hashParts } from '../crypto/hash.js';
 import { hashLeaf, MerkleFrontier } from '../crypto/merkle.js';
 import { FormatError } from '../errors.js';
-import { getProtocolVersion } from '../protocol-version.js';
 import {
   type CertifiedState,
   GROUP_KEY,
@@ -25,6 +24,7 @@ import {
   U53,
 } from '../schema/codec.js';
 import type { Genesis } from '../schema/genesis.js';
+import { getProtocolVersion } from '../schema/protocol-version.js';
 
 /** Keys expire this fraction of the evidence period early, which allows for a slow local clock. */
 const CLOCK_MARGIN_DIVISOR = 32;

@@ -7,13 +7,13 @@ import { GROUP_KEY, type GroupKey, type MerkleRoot } from '../schema/chain.js';
 import { encodeValue, type Hex } from '../schema/codec.js';
 import { KEY_CHANGE, type KeyChange, type KeyPath, type KeyStep } from '../schema/key-path.js';
 import { yieldToEventLoop } from '../timing.js';
+import { type Checkpoint, computeKeysRoot, createCheckpoint } from './checkpoint.js';
 import {
   checkCertificate,
   checkStateRoot,
   computeStateRoot,
   createUntrustedGroupError,
-} from '../verify/state.js';
-import { type Checkpoint, computeKeysRoot, createCheckpoint } from './checkpoint.js';
+} from './state-checks.js';
 
 /** Returns whether `path` starts at the keys of `checkpoint`. */
 export function startsAtCheckpoint(chainId: Hex, checkpoint: Checkpoint, path: KeyPath): boolean {

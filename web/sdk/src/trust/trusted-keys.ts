@@ -6,19 +6,19 @@ import type { Hex } from '../schema/codec.js';
 import type { Genesis } from '../schema/genesis.js';
 import type { KeyPath } from '../schema/key-path.js';
 import {
-  checkCertificate,
-  checkStateRoot,
-  computeStateRoot,
-  createUntrustedGroupError,
-  hashStateStatement,
-} from '../verify/state.js';
-import {
   type Checkpoint,
   createGenesisCheckpoint,
   createStateCheckpoint,
   isExpired,
 } from './checkpoint.js';
 import { verifyKeyPath } from './key-path.js';
+import {
+  checkCertificate,
+  checkStateRoot,
+  computeStateRoot,
+  createUntrustedGroupError,
+  hashStateStatement,
+} from './state-checks.js';
 
 /** Maximum number of valid state certificates in the cache. */
 const MAX_CACHED_CERTIFICATE_COUNT = 128;

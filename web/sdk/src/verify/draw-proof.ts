@@ -15,6 +15,7 @@ import {
 } from '../schema/draw-proof.js';
 import { DRAW, type Draw } from '../schema/draw.js';
 import { DRAW_TABLE } from '../schema/proofs.js';
+import { checkOptions } from '../schema/unknown-keys.js';
 import {
   type Checkpoint,
   convertCheckpointOption,
@@ -23,7 +24,12 @@ import {
   isExpired,
 } from '../trust/checkpoint.js';
 import { startsAtCheckpoint, verifyKeyPath } from '../trust/key-path.js';
-import { checkOptions } from '../unknown-keys.js';
+import {
+  checkCertificate,
+  checkStateRoot,
+  computeStateRoot,
+  createUntrustedGroupError,
+} from '../trust/state-checks.js';
 import {
   type VerifiedTickets,
   verifyAccountPurchases,
@@ -45,12 +51,6 @@ import {
 } from './draw.js';
 import { checkGenesis, computeChainId } from './genesis.js';
 import { checkHeight, verifyFinishedDraw, verifyRecord } from './proofs.js';
-import {
-  checkCertificate,
-  checkStateRoot,
-  computeStateRoot,
-  createUntrustedGroupError,
-} from './state.js';
 
 /** The roots of trust of an offline verification. */
 export interface DrawProofOptions extends DrawOptions {

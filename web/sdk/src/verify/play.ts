@@ -16,11 +16,11 @@ import {
   type SettledPlayProof,
 } from '../schema/market-proofs.js';
 import type { LeafProof } from '../schema/proofs.js';
+import { checkStateRoot, computeStateRoot } from '../trust/state-checks.js';
 import { verifyBeacon } from './beacon.js';
 import { verifyHeader } from './header.js';
 import { verifyMarketRecord } from './market.js';
 import { checkHeight, verifyHistory } from './proofs.js';
-import { checkStateRoot, computeStateRoot } from './state.js';
 
 const SHUFFLE_ROUND_COUNT = 32;
 

@@ -2,7 +2,6 @@
 
 import { isPathValid } from '../crypto/merkle.js';
 import { VerificationError } from '../errors.js';
-import { formatCount } from '../plural.js';
 import type { MerkleRoot } from '../schema/chain.js';
 import { type Codec, encodeValue, HASH, type Hex } from '../schema/codec.js';
 import {
@@ -124,14 +123,6 @@ export function checkHeight(expected: number, actual: number): void {
   if (actual !== expected) {
     const message = `the response has height ${actual}; expected ${expected}`;
     throw new VerificationError('height_mismatch', message);
-  }
-}
-
-/** Fails unless a response has the `expected` number of entries. */
-export function checkEntryCount(expected: number, actual: number): void {
-  if (actual !== expected) {
-    const message = `the response has ${formatCount(actual, 'entry', 'entries')}; expected ${expected}`;
-    throw new VerificationError('entry_count_mismatch', message);
   }
 }
 

@@ -10,7 +10,7 @@ import { CERTIFIED_STATE, MERKLE_ROOT } from '../../src/schema/chain.js';
 import { DRAW_RECORD, HISTORY_LEAF, RECEIPT } from '../../src/schema/history.js';
 import { KEY_PATH } from '../../src/schema/key-path.js';
 import { defineLeafProof } from '../../src/schema/proofs.js';
-import { computeStateRoot, hashStateStatement } from '../../src/verify/state.js';
+import { computeStateRoot, hashStateStatement } from '../../src/trust/state-checks.js';
 import { TicketList } from '../../src/verify/ticket-list.js';
 import { SHORT_PERIOD_FLAGS } from './devnet.js';
 import { collectElements, startFixture, TRANSFER } from './fixture.js';

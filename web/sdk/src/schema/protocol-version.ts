@@ -1,7 +1,7 @@
 /** The protocol version of a verified state. */
 
-import { findRoot } from './schema/market-proofs.js';
-import type { TableRoots } from './schema/proofs.js';
+import { findRoot } from './market-proofs.js';
+import type { TableRoots } from './proofs.js';
 
 /** The version with which a new chain starts. */
 export const LATEST_PROTOCOL_VERSION = 6;

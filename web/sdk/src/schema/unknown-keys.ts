@@ -3,8 +3,8 @@
  * select the default. A key whose value is `undefined` counts as absent.
  */
 
-import { FormatError } from './errors.js';
-import { checkObject, convertField, type Parser } from './schema/codec.js';
+import { FormatError } from '../errors.js';
+import { checkObject, convertField, type Parser } from './codec.js';
 
 /** Fails if the object `value` has a key outside `knownKeys`. */
 export function checkKeys(value: unknown, knownKeys: readonly string[]): void {

@@ -10,11 +10,11 @@ import {
   U32,
 } from '../schema/codec.js';
 import type { SignerId, Transaction } from '../schema/transaction.js';
-import { checkKeys } from '../unknown-keys.js';
+import { checkKeys } from '../schema/unknown-keys.js';
 import { Wallet } from '../wallet.js';
-import { copyData } from './copy.js';
-import type { Plan, Step } from './group.js';
-import { Signer } from './signer.js';
+import { copyData } from '../transaction/copy.js';
+import type { Plan, Step } from '../transaction/group.js';
+import { Signer } from '../transaction/signer.js';
 
 /**
  * A step of a new group. Its signer is an account, as a `Signer` or an index. It can also be the

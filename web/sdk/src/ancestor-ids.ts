@@ -1,6 +1,6 @@
 /** Verified IDs of blocks of protocol version 1, from which a later walk of parent IDs can start. */
 
-import type { Hex } from '../schema/codec.js';
+import type { Hex } from './schema/codec.js';
 
 /** The cache keeps every ID at a multiple of this height, and this many of the last IDs added. */
 const SAMPLE_INTERVAL = 1024;
