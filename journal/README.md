@@ -2,6 +2,10 @@
 
 Each entry records one decision as it was made, with its options, numbers and failures. Its paths and figures are those of that time. The [manual](../docs/README.md) describes the present.
 
+## Protocol version 6
+
+- [version-6-activation](version-6-activation.md): A coordinated restart, its fixtures, and two live upgrades.
+
 ## Protocol version 4
 
 - [version-4-formats](version-4-formats.md): Extending transactions, headers and summaries without a second decoder.
