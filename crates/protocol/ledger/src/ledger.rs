@@ -130,6 +130,11 @@ impl Ledger {
         self.accounts.get_account(id)
     }
 
+    /// Returns whether the account `id` exists, without reading its record.
+    pub fn has_account(&self, id: AccountId) -> bool {
+        self.accounts.check_existence(id).is_ok()
+    }
+
     /// Returns the key of the account `id`, in less time than [`Self::get_account`].
     pub fn get_public_key(&self, id: AccountId) -> Option<Ed25519PublicKey> {
         self.accounts.check_existence(id).ok()?;

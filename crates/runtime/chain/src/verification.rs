@@ -253,29 +253,39 @@ fn find_invalid_entry(
     payloads: &[Payload<'_>],
     verify_batch: impl Fn(&[SignedMessage<'_>]) -> bool + Send + Sync,
 ) -> Option<EntryLocation> {
-    let prefetch_key = |(_, entry): &(u32, Entry)| {
-        if let Entry::Account(transaction) = entry {
-            state.ledger.prefetch_public_key(transaction.body.sender);
-        }
-    };
-    let entry_lists = Vec::from_iter(
-        payloads.iter().map(|payload| Vec::from_iter(payload.iter_entries().inspect(prefetch_key))),
-    );
-    let mut signed_entries = Vec::with_capacity(entry_lists.iter().map(Vec::len).sum());
-    for (payload_index, (payload, entries)) in payloads.iter().zip(&entry_lists).enumerate() {
-        let (ids, mut signature_count) = (payload.batch.get_entry_ids(&state.chain_id), 0);
-        for &(entry_index, ref entry) in entries {
-            // A stale entry counts too, or nodes at different tips would assign different slices.
-            let first_signature_index =
-                matches!(entry, Entry::Account(_)).then_some(signature_count);
-            signature_count += first_signature_index.map_or(0, |_| entry.count_signatures());
-            let location = (payload_index, entry_index);
-            match SignedEntry::resolve_keys(&state, ids[entry_index as usize], entry) {
-                Some(_) if has_stale_signer(&state, entry, payload.check_height) => {}
-                Some(signed) => signed_entries.push((location, first_signature_index, signed)),
-                None if has_removed_signer(&state, entry) => {}
-                None => return Some(location),
+    let mut assigned_entries = Vec::new();
+    for (payload_index, payload) in payloads.iter().enumerate() {
+        // A stale entry counts too, or nodes at different tips would assign different slices.
+        let mut signature_indices = 0..0;
+        for (entry_index, entry) in payload.iter_entries() {
+            let (location, mut first_signature_index) = ((payload_index, entry_index), None);
+            if let Entry::Account(transaction) = &entry {
+                signature_indices =
+                    signature_indices.end..signature_indices.end + entry.count_signatures();
+                if !signature_indices
+                    .clone()
+                    .any(|index| payload.scope.includes_account_signature(index))
+                {
+                    if has_signers_and_form(&state, transaction) {
+                        continue;
+                    }
+                    return Some(location);
+                }
+                first_signature_index = Some(signature_indices.start);
+                state.ledger.prefetch_public_key(transaction.body.sender);
             }
+            assigned_entries.push((location, first_signature_index, entry));
+        }
+    }
+    let mut signed_entries = Vec::with_capacity(assigned_entries.len());
+    for &(location, first_signature_index, ref entry) in &assigned_entries {
+        let Payload { batch, check_height, .. } = payloads[location.0];
+        let id = batch.get_entry_ids(&state.chain_id)[location.1 as usize];
+        match SignedEntry::resolve_keys(&state, id, entry) {
+            Some(_) if has_stale_signer(&state, entry, check_height) => {}
+            Some(signed) => signed_entries.push((location, first_signature_index, signed)),
+            None if has_removed_signer(&state, entry) => {}
+            None => return Some(location),
         }
     }
     drop(state);
@@ -307,6 +317,18 @@ fn find_invalid_entry(
         indices = if is_start_valid { middle..indices.end } else { indices.start..middle };
     }
     Some(locations[indices.start])
+}
+
+/// Returns whether [`SignedEntry::resolve_keys`] accepts `transaction`. It reads no key, which would
+/// miss the processor's cache.
+fn has_signers_and_form(state: &ChainState, Transaction { body, .. }: &Transaction) -> bool {
+    let does_exist = |cosigner: &Cosigner| match *cosigner {
+        Cosigner::Account(account) => state.ledger.has_account(account),
+        Cosigner::Key(_) => true,
+    };
+    body.check_form().is_ok()
+        && state.ledger.has_account(body.sender)
+        && body.get_cosigners().iter().all(does_exist)
 }
 
 /// Returns `None` for each entry that is malformed or has a signer that does not exist in `state`.

@@ -74,13 +74,19 @@ async fn slices_count_cosignatures_and_stale_entries() {
 }
 
 #[tokio::test]
-async fn every_shard_checks_that_the_signers_exist() {
+async fn every_shard_checks_the_form_and_that_the_signers_exist() {
     let fixture = Fixture::new();
     let node = fixture.start_node().await;
-    let mut transaction = fixture.sign_transfer(0, 9, 1);
-    transaction.body.sender = AccountId(1_000_000);
-    let batch = build_lane_batch(0, &[fixture.sign_transfer(1, 9, 1), transaction]);
-    assert_eq!(verify_in_shards(&node.chain, &batch), [Err(1); 8]);
+    let (valid, absent_id) = (fixture.sign_transfer(1, 9, 1), AccountId(1_000_000));
+    let mut unknown_sender = valid.clone();
+    unknown_sender.body.sender = absent_id;
+    let cosigners = [Cosigner::Account(absent_id)];
+    let unknown_cosigner = sign_group(&fixture, valid.body.operation.clone(), &cosigners, 1);
+    let malformed = fixture.sign_operation(0, 9, Operation::MintItem { name: "x".repeat(5000) });
+    for transaction in [unknown_sender, unknown_cosigner, malformed] {
+        let batch = build_lane_batch(0, &[valid.clone(), transaction]);
+        assert_eq!(verify_in_shards(&node.chain, &batch), [Err(1); 8]);
+    }
 }
 
 /// The bounds are over five standard deviations from the mean of 32.
