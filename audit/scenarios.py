@@ -89,6 +89,9 @@ async def run_byzantine_schedule(driver: Driver) -> None:
     await run_behaviours("batches-to-group borderline-proposal selective-reveal")
     await run_behaviours("pad-batches free-entry-flood future-proposal dkg-silent-deal")
     await run_behaviours("censor unfinished-proposal share-flood")
+    # The flood has cut its senders off, and a restart ends that.
+    driver.cluster.set_behaviours("false-api")
+    await driver.restart_all_nodes()
     await driver.restart_producers(1, "current", "current")
     await run_behaviours("admit-everything early-proposal dkg-silent-deal")
     await run_behaviours("admit-everything late-proposal dkg-silent-report")

@@ -1,4 +1,5 @@
-//! Messages that arrive before the height, beacon or view that they belong to.
+//! Messages that a replica cannot use on arrival. It defers those that precede their height, beacon
+//! or view, and counts the bytes of those that it discards.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,13 @@ const MAX_TOTAL_BYTES: usize = 8 * 1024 * 1024;
 /// Each registered peer has this much even when others have filled the buffer. It holds the shares
 /// and votes of one height, whose loss would cost a retry interval.
 const GUARANTEED_PEER_BYTES: usize = 2 * 1024;
+/// Neighbours relay each artifact several times and repeat it in repairs, so only one of this many
+/// bytes of their artifacts counts as discarded.
+const RELAYED_ARTIFACT_DIVISOR: usize = 64;
+/// The same for row sums, of which a slow but correct aggregator sends several kB after each height.
+const ROW_AGGREGATE_DIVISOR: usize = 8;
+/// The transport's framing, which exceeds the size of many requests.
+const FRAME_OVERHEAD_BYTES: usize = 27;
 
 /// A bounded buffer. What it drops is retransmitted, so it only saves time.
 #[derive(Default)]
@@ -23,19 +31,44 @@ pub(crate) struct DeferredMessages {
     /// caught up joins the height in progress without a repair.
     distant_messages: BTreeMap<(Height, ValidatorId), (Vec<Message>, usize)>,
     newest_heights: BTreeMap<ValidatorId, Height>,
+    discarded_bytes: BTreeMap<ValidatorId, usize>,
 }
 
 impl DeferredMessages {
-    pub fn defer_message(&mut self, peer: ValidatorId, message: Message) {
+    /// Keeps `message`, or returns it if `peer` has used its part of the buffer.
+    pub fn defer_message(&mut self, peer: ValidatorId, message: Message) -> Option<Message> {
         let size_bytes = get_size_bytes(&message);
         let peer_bytes = self.peer_bytes.entry(peer).or_default();
         let is_full = self.total_bytes + size_bytes > MAX_TOTAL_BYTES;
         let max_peer_bytes = if is_full { GUARANTEED_PEER_BYTES } else { MAX_PEER_BYTES };
-        if *peer_bytes + size_bytes <= max_peer_bytes {
-            *peer_bytes += size_bytes;
-            self.total_bytes += size_bytes;
-            self.messages.push((peer, message));
+        if *peer_bytes + size_bytes > max_peer_bytes {
+            return Some(message);
         }
+        *peer_bytes += size_bytes;
+        self.total_bytes += size_bytes;
+        self.messages.push((peer, message));
+        None
+    }
+
+    /// Counts a `message` of `peer` that has had no effect. `is_relay` tells whether `peer` may have
+    /// the duty to pass artifacts to this node.
+    pub fn record_discard(&mut self, peer: ValidatorId, message: &Message, is_relay: bool) {
+        let divisor = match message {
+            Message::Artifact(..) if is_relay => RELAYED_ARTIFACT_DIVISOR,
+            Message::RowAggregate { .. } => ROW_AGGREGATE_DIVISOR,
+            _ => 1,
+        };
+        let size_bytes = FRAME_OVERHEAD_BYTES + get_encoded_size(message);
+        self.add_discarded_bytes(peer, size_bytes.div_ceil(divisor));
+    }
+
+    pub fn add_discarded_bytes(&mut self, peer: ValidatorId, size_bytes: usize) {
+        let total_bytes = self.discarded_bytes.entry(peer).or_default();
+        *total_bytes = total_bytes.saturating_add(size_bytes);
+    }
+
+    pub fn take_discarded_bytes(&mut self) -> BTreeMap<ValidatorId, usize> {
+        std::mem::take(&mut self.discarded_bytes)
     }
 
     /// Keeps a `message` of `neighbour` for a `height` that is above the next.
@@ -57,9 +90,10 @@ impl DeferredMessages {
                 self.distant_messages.entry((height, neighbour)).or_default();
             *total_bytes += get_size_bytes(&message);
             if *total_bytes <= MAX_PEER_BYTES / 2 {
-                messages.push(message);
+                return messages.push(message);
             }
         }
+        self.record_discard(neighbour, &message, true);
     }
 
     /// Makes the distant messages of `height` and of the next available to [`Self::take_messages`].
@@ -114,7 +148,7 @@ mod tests {
         let share = Message::Share(Subject::Beacon(Height(2)), BlsSignature([0; 48]));
         let (mut deferred, flood_peer_count) = (DeferredMessages::default(), 3000);
         for peer in (0..flood_peer_count).map(ValidatorId) {
-            (0..400).for_each(|_| deferred.defer_message(peer, share.clone()));
+            (0..400).for_each(|_| _ = deferred.defer_message(peer, share.clone()));
         }
         let max_bytes = MAX_TOTAL_BYTES + flood_peer_count as usize * GUARANTEED_PEER_BYTES;
         assert!((MAX_TOTAL_BYTES..=max_bytes).contains(&deferred.total_bytes));

@@ -68,6 +68,15 @@ impl CombineJob {
     }
 }
 
+/// What a collector has done with a share.
+pub(crate) enum ShareOutcome {
+    Stored,
+    /// It is late, repeated, or for another collector.
+    Discarded,
+    /// Its sender has signed [`MAX_BLOCKS_PER_MEMBER`] other blocks in this view.
+    Excessive,
+}
+
 struct Share {
     sender: ValidatorId,
     signature: BlsSignature,
@@ -99,19 +108,20 @@ impl ShareCollector {
         sender: ValidatorId,
         member_index: u16,
         signature: BlsSignature,
-    ) {
+    ) -> ShareOutcome {
         if self.sessions.get(&subject).is_some_and(|held| held.shares.contains_key(&member_index)) {
-            return;
+            return ShareOutcome::Discarded;
         }
         if matches!(subject, Subject::Notarization(..)) {
             let count = self.notarization_counts.entry(sender).or_default();
             if *count == MAX_BLOCKS_PER_MEMBER {
-                return;
+                return ShareOutcome::Excessive;
             }
             *count += 1;
         }
         let share = Share { sender, signature, is_verified: false };
         self.sessions.entry(subject).or_default().shares.insert(member_index, share);
+        ShareOutcome::Stored
     }
 
     /// Returns a job if `subject` has a threshold of shares that no job has tried. The shares of

@@ -12,6 +12,8 @@ const RECOVERY_VIEW_PERIOD: u32 = 4;
 const LAST_FAST_VIEW: u32 = 3;
 /// A snapshot's anchor is proven by a survey, whose timeouts do not shrink with the round.
 const MIN_CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
+/// An observer may have a single source, which reads only 1,000 frames a second from a guest.
+const MIN_STATUS_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Returns whether `view` has no inclusion rule, and only its rank 0 names lanes. A height therefore
 /// ends even if no batch can travel between correct nodes.
@@ -65,7 +67,7 @@ impl Timing {
             volunteer_period: 2 * network_delay,
             offer_lifetime: 4 * network_delay,
             suspicion_duration: 4 * round_interval + 40 * network_delay,
-            status_interval: network_delay / 2,
+            status_interval: (network_delay / 2).max(MIN_STATUS_INTERVAL),
             aggregation_interval: network_delay / 12,
             first_report_timeout: network_delay / 2,
         }

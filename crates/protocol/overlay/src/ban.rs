@@ -16,6 +16,8 @@ pub enum BanCause {
     MalformedMessage(DecodeError),
     /// A message of `kind` at another priority than its own, which sets its size limit.
     WrongPriority { kind: &'static str },
+    /// More messages of `kind` than a correct node's own limit lets it send.
+    ExcessiveRate { kind: &'static str },
     /// A proposal of a validator that has no rank in `view` of `height`.
     UnrankedProposer { height: Height, view: View, block_id: BlockId },
     /// A proposal with an invalid signature or header.
@@ -78,6 +80,7 @@ impl BanCause {
         match self {
             Self::MalformedMessage(_) => "malformed_message",
             Self::WrongPriority { .. } => "wrong_priority",
+            Self::ExcessiveRate { .. } => "excessive_rate",
             Self::InvalidOffer(_) => "invalid_offer",
             Self::UnrankedProposer { .. } => "unranked_proposer",
             Self::InvalidProposal { .. } => "invalid_proposal",
@@ -108,7 +111,9 @@ impl BanCause {
             Self::MalformedMessage(ref error) => {
                 BanFields { error: Some(error.to_string()), ..empty }
             }
-            Self::WrongPriority { kind } => BanFields { kind: Some(kind.into()), ..empty },
+            Self::WrongPriority { kind } | Self::ExcessiveRate { kind } => {
+                BanFields { kind: Some(kind.into()), ..empty }
+            }
             Self::UnrankedProposer { height, view, block_id }
             | Self::InvalidProposal { height, view, block_id } => BanFields {
                 height: Some(height),

@@ -42,6 +42,7 @@ pub(crate) struct PollState<'a> {
     pub now: Instant,
     pub is_persistent: bool,
     pub is_blocked: bool,
+    pub paused_until: Option<Instant>,
     pub deadline: Option<Instant>,
 }
 
@@ -223,7 +224,7 @@ impl Connection {
                 context.waker().wake_by_ref();
                 break;
             }
-            if let Some(resume_time) = rate_limiter.get_resume_time(now) {
+            if let Some(resume_time) = rate_limiter.get_resume_time(now).max(state.paused_until) {
                 state.add_deadline(Some(resume_time));
                 break;
             }

@@ -15,7 +15,7 @@ pub const MAX_GUEST_COUNT: usize = 64;
 const MAX_GUESTS_PER_SOURCE: usize = 4;
 /// Above this number, a new ban ends the oldest.
 const MAX_BAN_COUNT: usize = 1024;
-/// The IPv4 and IPv6 prefix lengths of a source: what one machine cannot vary at no cost.
+/// The IPv4 and IPv6 prefix lengths of a source.
 const SOURCE_PREFIX_BITS: [u32; 2] = [32, 64];
 /// The same of a network: what one customer of a provider can rarely vary.
 const NETWORK_PREFIX_BITS: [u32; 2] = [16, 32];
@@ -58,7 +58,7 @@ impl Guests {
     /// Returns `None` if the new guest `key` at `address` is refused. When every slot is taken, it
     /// replaces the newest guest of the network with the most, if that evens out their numbers.
     pub fn find_slot(&self, key: &PeerKey, address: IpAddr) -> Option<GuestSlot> {
-        let (source, now) = (get_prefix(address, SOURCE_PREFIX_BITS), Instant::now());
+        let (source, now) = (get_source(address), Instant::now());
         let mut banned = self.bans.iter().filter(|(_, end)| *end > now).map(|(guest, _)| guest);
         let guests = self.admitted.iter().chain(banned.clone());
         let source_count = guests.filter(|guest| guest.source == source).count();
@@ -87,11 +87,7 @@ impl Guests {
             let id = self.next_id;
             self.next_id = PeerId(id.0.checked_add(1).unwrap_or(PeerId::FIRST_GUEST.0));
             if self.get_key(id).is_none() {
-                self.admitted.push(Guest {
-                    id,
-                    key,
-                    source: get_prefix(address, SOURCE_PREFIX_BITS),
-                });
+                self.admitted.push(Guest { id, key, source: get_source(address) });
                 return id;
             }
         }
@@ -107,6 +103,11 @@ impl Guests {
         self.bans.extend(guests.map(|guest| (guest, end)));
         self.bans.drain(..self.bans.len().saturating_sub(MAX_BAN_COUNT));
     }
+}
+
+/// Returns the source of `address`: what one machine cannot vary at no cost.
+pub(crate) fn get_source(address: IpAddr) -> IpAddr {
+    get_prefix(address, SOURCE_PREFIX_BITS)
 }
 
 fn get_prefix(address: IpAddr, [ipv4_bits, ipv6_bits]: [u32; 2]) -> IpAddr {

@@ -30,6 +30,7 @@ mod queue;
 mod rate_limit;
 mod reassembly;
 mod record;
+mod refusals;
 mod resolver;
 mod round_trip;
 mod session;

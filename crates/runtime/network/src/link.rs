@@ -102,6 +102,7 @@ impl Link {
         guard.waker.get_or_insert_with(|| context.waker().clone());
         guard.ping_requests.retain(|request| !request.sender.is_closed());
         guard.banned_until.take_if(|time| *time <= now);
+        guard.paused_until.take_if(|time| *time <= now);
         if let Some(active) = &mut self.active {
             if take(&mut guard.is_requested) {
                 active.keep_open(now);
@@ -109,7 +110,7 @@ impl Link {
                 (active.last_used_at, active.is_measurement_only) = (now, false);
             }
         }
-        let Inbox { is_persistent, is_blocked, banned_until, .. } = *guard;
+        let Inbox { is_persistent, is_blocked, banned_until, paused_until, .. } = *guard;
         let (is_reset, sessions) = (take(&mut guard.is_reset), take(&mut guard.sessions));
         drop(guard);
 
@@ -121,7 +122,14 @@ impl Link {
         for session in sessions {
             self.add_connection(session, now);
         }
-        Some(PollState { inbox, now, is_persistent, is_blocked, deadline: banned_until })
+        Some(PollState {
+            inbox,
+            now,
+            is_persistent,
+            is_blocked,
+            paused_until,
+            deadline: banned_until,
+        })
     }
 
     fn add_connection(&mut self, session: Session, now: Instant) {

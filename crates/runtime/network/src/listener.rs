@@ -1,7 +1,12 @@
 //! The task that accepts inbound connections.
 
 use std::{
-    collections::VecDeque, future::poll_fn, net::SocketAddr, sync::Arc, task::Poll, time::Duration,
+    collections::BTreeMap,
+    future::poll_fn,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
 };
 
 use tokio::{net::TcpStream, task::JoinSet};
@@ -9,11 +14,13 @@ use tracing::{debug, warn};
 
 use crate::{
     descriptors::{check_inbound_descriptor, get_descriptor_limit},
+    error::ConnectionError,
     handshake::accept_peer,
+    refusals::RefusalBudget,
     shared::Shared,
 };
 
-/// A handshake is aborted once this many later connections were accepted. Refusing the newest
+/// A handshake is aborted once this many later ones are pending. Refusing the newest
 /// instead would let idle unauthenticated sockets exclude every peer.
 const MAX_PENDING_HANDSHAKES: u64 = 4096;
 /// Handshakes also take at most this fraction of the file descriptors.
@@ -26,7 +33,10 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
     let max_handshake_count =
         MAX_PENDING_HANDSHAKES.min(get_descriptor_limit() / HANDSHAKE_DESCRIPTOR_DIVISOR) as usize;
     let mut handshakes = JoinSet::new();
-    let mut abort_handles = VecDeque::new();
+    // By the order of acceptance. A refused handshake leaves at once, so it displaces no other.
+    let mut abort_handles = BTreeMap::new();
+    let mut accepted_count = 0_u64;
+    let mut refusals = RefusalBudget::default();
     loop {
         let accept = poll_fn(|context| match &*shared.listener.lock() {
             Some(listener) => listener.poll_accept(context),
@@ -36,31 +46,46 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
             // An aborted handshake holds its descriptor until its task has ended.
             result = accept, if handshakes.len() <= max_handshake_count => match result {
                 Ok((socket, address)) => {
+                    if !refusals.is_admitted(address.ip(), shared.start_time.elapsed()) {
+                        continue;
+                    }
                     if let Err(error) = check_inbound_descriptor(&socket) {
                         warn!(%error, "refusing a peer connection");
                         continue;
                     }
                     let handshake = run_handshake(Arc::clone(&shared), socket, address);
-                    abort_handles.push_back(handshakes.spawn(handshake));
+                    accepted_count += 1;
+                    let task = async move { (accepted_count, handshake.await) };
+                    abort_handles.insert(accepted_count, handshakes.spawn(task));
                 }
                 Err(error) => {
                     warn!(%error, "accepting a connection failed");
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 }
             },
-            Some(_) = handshakes.join_next() => {}
+            Some(result) = handshakes.join_next() => if let Ok((index, refused_address)) = result {
+                abort_handles.remove(&index);
+                if let Some(address) = refused_address {
+                    refusals.record_refusal(address, shared.start_time.elapsed());
+                }
+            }
         }
-        while abort_handles.pop_front_if(|handle| handle.is_finished()).is_some() {}
         if abort_handles.len() > max_handshake_count
-            && let Some(oldest) = abort_handles.pop_front()
+            && let Some((_, oldest)) = abort_handles.pop_first()
         {
             oldest.abort();
         }
     }
 }
 
-async fn run_handshake(shared: Arc<Shared>, socket: TcpStream, address: SocketAddr) {
-    if let Err(error) = accept_peer(&shared, socket, address.ip()).await {
-        debug!(%address, %error, "inbound handshake failed");
-    }
+/// Returns the IP address of the initiator if its key is refused or its request is invalid.
+async fn run_handshake(
+    shared: Arc<Shared>,
+    socket: TcpStream,
+    address: SocketAddr,
+) -> Option<IpAddr> {
+    let error = accept_peer(&shared, socket, address.ip()).await.err()?;
+    debug!(%address, %error, "inbound handshake failed");
+    matches!(error, ConnectionError::RefusedKey(_) | ConnectionError::Noise(_))
+        .then_some(address.ip())
 }

@@ -198,6 +198,14 @@ impl Network {
         });
     }
 
+    /// Reads nothing from `peer` for at least `duration`, so that TCP slows it down. A pause that
+    /// exceeds the ping timeout ends the connection.
+    pub fn pause_peer(&self, peer: PeerId, duration: Duration) {
+        let end = Instant::now() + duration.min(MAX_BAN_DURATION);
+        self.shared
+            .update_link(peer, |inbox| inbox.paused_until = inbox.paused_until.max(Some(end)));
+    }
+
     /// Emulates a partition from `peers`: nothing is read from or written to them, so connections
     /// and dials stall until they time out. An empty list ends the partition.
     pub fn set_blocked_peers(&self, peers: Vec<PeerId>) {

@@ -8,11 +8,9 @@ use tokio::time::Instant;
 use crate::{
     budget::{MemoryBudget, Reservation},
     frame::{Fragment, MAX_FRAGMENT_BYTES},
-    priority::{PerPriority, Priority},
+    priority::{MAX_QUEUE_BYTES, MESSAGE_OVERHEAD_BYTES, PerPriority, Priority},
 };
 
-/// Charged for each message, so that the byte limits also bound the message count.
-const MESSAGE_OVERHEAD_BYTES: usize = 64;
 /// The fragments of a message that needs several are this short, so that a higher priority waits
 /// for little.
 const SPLIT_FRAGMENT_BYTES: usize = 4 << 10;
@@ -32,8 +30,7 @@ pub(crate) struct QueueBudget {
 impl QueueBudget {
     pub fn for_registered_peers() -> Self {
         let total = MemoryBudget::new([64 << 20, 256 << 20, 512 << 20]);
-        let max_peer_bytes = [2 << 20, 8 << 20, 32 << 20];
-        Self { max_peer_bytes, guaranteed_bytes: [32 << 10, 0, 0], total }
+        Self { max_peer_bytes: MAX_QUEUE_BYTES, guaranteed_bytes: [32 << 10, 0, 0], total }
     }
 
     /// Returns a budget with the same totals. Persistent peers are few, so each is guaranteed more.

@@ -59,6 +59,8 @@ pub(crate) struct Inbox {
     /// The estimate of the active connection, which the task sets.
     pub round_trip: Option<Duration>,
     pub banned_until: Option<Instant>,
+    /// Until then, no connection of the link reads.
+    pub paused_until: Option<Instant>,
     pub is_persistent: bool,
     pub is_blocked: bool,
     /// Set by `prepare_links`, and cleared by the task.

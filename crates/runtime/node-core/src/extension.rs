@@ -8,12 +8,15 @@ use dervanta_chain::Rules;
 use dervanta_consensus::{Action, HeightContext, Input, Now, Replica, ReplicaConfig};
 use dervanta_lanes::{self as lanes, ChainTip, DataPath};
 use dervanta_membership::Membership;
-use dervanta_types::{ChainId, FinalBlock, ValidatorTransaction};
+use dervanta_types::{ChainId, FinalBlock, ValidatorId, ValidatorTransaction};
 
 use crate::wire::PeerMessage;
 
 /// Stores and executes the next final block, without a check of its certificate or its body.
 pub type BlockExecutor = Box<dyn Fn(&FinalBlock) -> anyhow::Result<()> + Send>;
+
+/// Sends a message to the given peers, from any thread.
+pub type MessageSender = Box<dyn Fn(&[ValidatorId], &PeerMessage) + Send + Sync>;
 
 /// The hooks of a [`Host`](crate::Host). Each default changes nothing.
 pub trait Extension: Send + Sync {
@@ -24,6 +27,14 @@ pub trait Extension: Send + Sync {
 
     /// Receives a function that advances the node without consensus.
     fn attach_executor(&self, _execute_block: BlockExecutor) {}
+
+    /// Receives a function that sends through the transport. A host without one never calls it.
+    fn attach_sender(&self, _send_message: MessageSender) {}
+
+    /// Returns whether the node keeps its messages within the [`TrafficLimits`](crate::TrafficLimits).
+    fn obeys_traffic_limits(&self) -> bool {
+        true
+    }
 
     /// Receives the arguments with which the replica starts.
     fn start_replica(&self, _config: &ReplicaConfig, _context: &HeightContext) {}

@@ -20,13 +20,14 @@ mod registry;
 mod safety_log;
 mod state_inputs;
 mod sync;
+mod traffic;
 mod wire;
 
 pub use assembly::{CoreConfig, NodeCore};
 pub use consensus::ConsensusDriver;
 pub use duties::DutyOptions;
 pub use executor::Executor;
-pub use extension::{BlockExecutor, Extension, NoExtension};
+pub use extension::{BlockExecutor, Extension, MessageSender, NoExtension};
 pub use interface::{ConsensusInput, ExecutorInput, Host, KeySetupInput, LinkOwner, Output};
 pub use jobs::{EntryChecks, Job, JobResult};
 pub use key_setup::KeySetupWorker;
@@ -41,4 +42,5 @@ pub use sync::{
     CheckpointConfig, GapFiller, HistoryDownloader, HistoryPublisher, PAUSE_REPORT_FRAGMENT,
     Scrubber, SyncDriver, TipUpdate, store_confirmation,
 };
+pub use traffic::{Throttle, TrafficLimits, TrafficMeter};
 pub use wire::{PeerMessage, WIRE_VERSION};

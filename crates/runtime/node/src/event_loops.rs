@@ -39,6 +39,9 @@ impl ThreadHost {
             let deadline = driver.poll_replica(|replica, now, actions| {
                 stage_timer.observe_poll(now.unix_ms, &replica.get_status(), actions, metrics);
             });
+            for (peer, size_bytes) in driver.take_discarded_bytes() {
+                self.peers.record_discard(peer, size_bytes);
+            }
             let replica = driver.get_replica();
             metrics.height.set(replica.get_height().0 as i64);
             metrics.view.set(replica.get_view().0.into());

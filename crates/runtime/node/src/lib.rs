@@ -30,8 +30,8 @@ mod upgrade;
 
 pub use dervanta_network::parse_address;
 pub use dervanta_node_core::{
-    BlockExecutor, Extension, PAUSE_REPORT_FRAGMENT, PeerMessage, WIRE_VERSION, describe_peer,
-    list_peers,
+    BlockExecutor, Extension, PAUSE_REPORT_FRAGMENT, PeerMessage, TrafficLimits, WIRE_VERSION,
+    describe_peer, list_peers,
 };
 
 pub use checkpoint_option::{CheckpointFile, CheckpointOption, confirm_checkpoint};

@@ -38,10 +38,13 @@ pub(crate) struct Metrics {
     pub view: Gauge,
     pub unpublished_heights: Gauge,
     pub bans: Counter,
+    pub throttles: Counter,
+    pub discarded_bytes: Counter,
     pub dkgs: Counter,
     pub dkg_cpu_seconds: Counter<f64, AtomicU64>,
     sent_messages: CounterByKind,
     sent_bytes: CounterByKind,
+    rate_limited_messages: CounterByKind,
     received_messages: CounterByKind,
     received_bytes: CounterByKind,
     network_sent_bytes: Counter,
@@ -107,6 +110,17 @@ impl Metrics {
                 "Final heights that history_directory lacks yet",
             ),
             bans: register_metric(target, "peer_bans", "Peers cut off for invalid messages"),
+            throttles: register_metric(target, "peer_throttles", "Pauses and suspensions of peers"),
+            discarded_bytes: register_metric(
+                target,
+                "discarded_bytes",
+                "Bytes that count toward throttles",
+            ),
+            rate_limited_messages: register_metric(
+                target,
+                "rate_limited_messages",
+                "Messages not sent because of the rate of their kind",
+            ),
             dkgs: register_metric(target, "dkgs", "DKGs whose dealings were all checked"),
             dkg_cpu_seconds: register_metric(target, "dkg_cpu_seconds", "CPU time as a DKG member"),
             sent_messages: register_metric(target, "sent_messages", "Messages sent"),
@@ -139,6 +153,10 @@ impl Metrics {
         self.sent_bytes
             .get_or_create(&[("kind", kind)])
             .inc_by((size_bytes * recipient_count) as u64);
+    }
+
+    pub fn record_rate_limited(&self, kind: &'static str, recipient_count: usize) {
+        self.rate_limited_messages.get_or_create(&[("kind", kind)]).inc_by(recipient_count as u64);
     }
 
     pub fn record_received(&self, kind: &'static str, size_bytes: usize) {

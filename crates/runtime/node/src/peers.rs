@@ -2,12 +2,14 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use dervanta_consensus::Input;
 use dervanta_network::{Handler, Network, PeerId, Priority};
-use dervanta_node_core::{ConsensusInput, Extension, LinkOwner, PeerMessage};
+use dervanta_node_core::{
+    ConsensusInput, Extension, LinkOwner, PeerMessage, Throttle, TrafficLimits, TrafficMeter,
+};
 use dervanta_overlay::{BAN_DURATION, BanCause};
 use dervanta_types::ValidatorId;
 use parking_lot::Mutex;
@@ -58,46 +60,90 @@ pub(crate) struct Peers {
     pub extension: Arc<dyn Extension>,
     /// Indexed by [`LinkOwner`].
     persistent_peers: Arc<Mutex<[Vec<PeerId>; 2]>>,
+    limits: TrafficLimits,
+    meter: Arc<Mutex<TrafficMeter>>,
+    /// The origin of the times of `meter`.
+    start_time: Instant,
 }
 
 impl Peers {
-    pub fn new(network: Network, extension: Arc<dyn Extension>) -> Self {
-        Self {
+    pub fn new(network: Network, extension: Arc<dyn Extension>, limits: TrafficLimits) -> Self {
+        let peers = Self {
             network,
             metrics: Arc::new(Metrics::new()),
             extension,
             persistent_peers: Arc::default(),
-        }
+            limits,
+            meter: Arc::new(Mutex::new(TrafficMeter::new(limits))),
+            start_time: Instant::now(),
+        };
+        let sender = peers.clone();
+        (peers.extension)
+            .attach_sender(Box::new(move |ids, message| sender.send_message(ids, message)));
+        peers
     }
 
-    /// Decodes and counts a frame. It bans `peer` if the frame is malformed.
+    /// Decodes and counts a frame. It bans `peer` if the frame is malformed or exceeds its rate.
     pub fn decode_frame(
         &self,
         peer: ValidatorId,
         priority: Priority,
         bytes: &[u8],
     ) -> Option<PeerMessage> {
-        let message = PeerMessage::decode(bytes, priority)
-            .map_err(|cause| self.ban_peer(peer, cause))
-            .ok()?;
-        self.metrics.record_received(message.get_kind(), bytes.len());
+        let now = self.start_time.elapsed();
+        let result = PeerMessage::decode(bytes, priority).and_then(|message| {
+            self.metrics.record_received(message.get_kind(), bytes.len());
+            self.meter.lock().charge_sender(peer, &message, bytes.len(), now).map(|()| message)
+        });
+        let message = result.map_err(|cause| self.ban_peer(peer, cause)).ok()?;
+        if priority == Priority::Bulk && self.meter.lock().is_unsolicited(peer, now) {
+            self.record_discard(peer, bytes.len());
+        }
         Some(message)
     }
 
+    /// Counts `size_bytes` from `peer` that had no effect, and stops reading from it above its budget.
+    pub fn record_discard(&self, peer: ValidatorId, size_bytes: usize) {
+        self.metrics.discarded_bytes.inc_by(size_bytes as u64);
+        let Some(throttle) =
+            self.meter.lock().charge_discard(peer, size_bytes, self.start_time.elapsed())
+        else {
+            return;
+        };
+        self.metrics.throttles.inc();
+        match throttle {
+            Throttle::Pause(duration) => self.network.pause_peer(PeerId(peer.0), duration),
+            Throttle::Suspend(duration) => {
+                warn!(
+                    event = "peer_suspended",
+                    peer = peer.0,
+                    duration_ms = duration.as_millis() as u64,
+                    "suspending a peer whose messages were discarded"
+                );
+                self.network.ban_peer(PeerId(peer.0), duration);
+            }
+        }
+    }
+
+    /// Sends `message` to each of `recipients` for which it is within the rate of its kind.
     pub fn send_message(&self, recipients: &[ValidatorId], message: &PeerMessage) {
         let Some(message) = self.extension.filter_message(message) else { return };
-        let bytes = message.encode();
-        self.metrics.record_sent(message.get_kind(), bytes.len(), recipients.len());
-        let priority = message.get_priority();
-        let lifetime = match &*message {
-            PeerMessage::Lane(message) => message.content.get_lifetime(),
-            _ => Duration::MAX,
+        let (bytes, kind) = (message.encode(), message.get_kind());
+        let peers = if self.extension.obeys_traffic_limits() {
+            let now = self.start_time.elapsed();
+            to_peer_ids(&self.meter.lock().admit_recipients(recipients, &message, bytes.len(), now))
+        } else {
+            to_peer_ids(recipients)
         };
-        let peers = to_peer_ids(recipients);
+        if peers.len() < recipients.len() {
+            self.metrics.record_rate_limited(kind, recipients.len() - peers.len());
+        }
+        self.metrics.record_sent(kind, bytes.len(), peers.len());
         if message.expects_bulk_response() {
             peers.iter().for_each(|&peer| self.network.expect_bulk_messages(peer));
         }
-        self.network.send_within(&peers, priority, bytes, lifetime);
+        let lifetime = self.limits.get_lifetime(&message);
+        self.network.send_within(&peers, message.get_priority(), bytes, lifetime);
     }
 
     /// Returns the size of the `Bulk` messages that are queued for `peer`.

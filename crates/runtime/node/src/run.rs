@@ -18,7 +18,7 @@ use dervanta_crypto::Hash;
 use dervanta_network::{Config, LinkConditions, Network, Timeouts};
 use dervanta_node_core::{
     CheckpointConfig, CompactionPolicy, CoreConfig, DutyOptions, Extension, NoExtension, NodeCore,
-    SafetyLogWriter, WIRE_VERSION, create_submit_callback, list_peers,
+    SafetyLogWriter, TrafficLimits, WIRE_VERSION, create_submit_callback, list_peers,
 };
 use dervanta_overlay::BYTES_PER_MBIT;
 use dervanta_types::Region;
@@ -125,7 +125,7 @@ pub fn run_node_with(options: NodeOptions, extension: Arc<dyn Extension>) -> Res
         network.set_uplink_limit(u64::from(mbit_per_second) * BYTES_PER_MBIT);
     }
     peer_runtime.spawn(network.clone().monitor_access());
-    let peers = Peers::new(network, extension);
+    let peers = Peers::new(network, extension, TrafficLimits::new(&genesis.header.parameters));
     if let Some(path) = options.partition_file.clone() {
         peer_runtime.spawn(peers.clone().follow_partition_file(path));
     }

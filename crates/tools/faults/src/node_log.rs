@@ -55,7 +55,9 @@ impl Event {
                 end_height: event.get_field("end_height")?,
                 batch_id: event.get_field("batch")?,
             }),
-            "peer_banned" => Self::Banned(event.get_field("peer")?, event.to_string()),
+            "peer_banned" | "peer_suspended" => {
+                Self::Banned(event.get_field("peer")?, event.to_string())
+            }
             "validator_slashed" => Self::Slashed(event.get_field("validator")?),
             "behaviour_acted" => Self::Lied(event.get_field("behaviour")?),
             LogEvent::PANIC => Self::Panicked(event.to_string()),

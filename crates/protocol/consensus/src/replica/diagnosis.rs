@@ -1,5 +1,6 @@
-//! Read-only views of the height in progress, from which a host explains a pause.
+//! Views of the height in progress, from which a host explains a pause and detects a flood.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -98,6 +99,11 @@ impl Replica {
             nonempty_height: round.nonempty_height,
             participation: self.get_participation(),
         }
+    }
+
+    /// Returns the bytes of each peer's messages that were discarded since the last call.
+    pub fn take_discarded_bytes(&mut self) -> BTreeMap<ValidatorId, usize> {
+        self.deferred.take_discarded_bytes()
     }
 
     pub(super) fn is_stalled(&self) -> bool {

@@ -74,10 +74,22 @@ fn get_stage(message: &Message) -> Stage {
     }
 }
 
+/// Returns whether `message` is small, and a correct peer sends it on a timer or to get an answer.
+fn is_request(message: &Message) -> bool {
+    matches!(
+        message,
+        Message::Status(_)
+            | Message::Subscribe
+            | Message::AggregatorOffer
+            | Message::HeightProofRequest
+            | Message::HeaderRequest(_)
+    )
+}
+
 impl Replica {
     pub(super) fn handle_message(&mut self, peer: ValidatorId, message: Message) {
         if !self.is_allowed(peer, &message) {
-            return;
+            return self.discard_message(peer, &message);
         }
         // A sample also counts the votes that arrive after their height has ended.
         if let Message::Vote(vote, signature) | Message::SampleVote(vote, signature) = message {
@@ -87,6 +99,7 @@ impl Replica {
             |height| height == self.round.height.get_next() && self.round.selection.is_some();
         let (height, view) = match get_stage(&message) {
             Stage::Beacon(height) if is_next_beacon(height) => (self.round.height, None),
+            Stage::Unbound if is_request(&message) => return self.handle_request(peer, message),
             Stage::Unbound => return self.dispatch_message(peer, message),
             Stage::Beacon(height) | Stage::Height(height) => (height, None),
             Stage::View(height, view) => (height, Some(view)),
@@ -94,9 +107,31 @@ impl Replica {
         let current_view = self.round.get_slots().map(|slots| slots.view);
         match height.cmp(&self.round.height) {
             Ordering::Equal if view <= current_view => self.dispatch_message(peer, message),
-            Ordering::Equal => self.deferred.defer_message(peer, message),
+            Ordering::Equal => self.defer_message(peer, message),
             Ordering::Greater => self.handle_early_message(peer, height, message),
-            Ordering::Less => {}
+            Ordering::Less => self.discard_message(peer, &message),
+        }
+    }
+
+    /// A request that causes no action counts as discarded.
+    fn handle_request(&mut self, peer: ValidatorId, message: Message) {
+        let action_count = self.env.actions.len();
+        self.dispatch_message(peer, message.clone());
+        if self.env.actions.len() == action_count {
+            self.discard_message(peer, &message);
+        }
+    }
+
+    fn defer_message(&mut self, peer: ValidatorId, message: Message) {
+        if let Some(message) = self.deferred.defer_message(peer, message) {
+            self.discard_message(peer, &message);
+        }
+    }
+
+    pub(super) fn discard_message(&mut self, peer: ValidatorId, message: &Message) {
+        let is_relay = self.env.is_neighbour(peer) || self.env.sources.contains_peer(peer);
+        if peer != self.env.local_id {
+            self.deferred.record_discard(peer, message, is_relay);
         }
     }
 
@@ -110,9 +145,11 @@ impl Replica {
             self.catch_up.record_implied_claim(&self.env, peer, peer_height, self.round.height);
         }
         if height == self.round.height.get_next() {
-            self.deferred.defer_message(peer, message);
+            self.defer_message(peer, message);
         } else if is_neighbour {
             self.deferred.defer_distant_message(peer, height, message);
+        } else {
+            self.discard_message(peer, &message);
         }
     }
 
@@ -160,7 +197,7 @@ impl Replica {
 
     fn handle_artifact(&mut self, peer: ValidatorId, route: Route, artifact: Artifact) {
         if !self.env.may_verify_artifact(peer) {
-            return;
+            return self.discard_message(peer, &Message::Artifact(route, artifact));
         }
         let verdict = match &artifact {
             Artifact::Proposal(proposal) => self.handle_proposal(peer, proposal),
@@ -186,7 +223,9 @@ impl Replica {
         match verdict {
             Verdict::Accepted if self.is_superseded(&artifact) => {}
             Verdict::Accepted => self.relay_artifact(peer, route, &artifact),
-            Verdict::Ignored => {}
+            // A repair answers a status with up to 128 certificates, which another may precede.
+            Verdict::Ignored if self.is_stalled() => {}
+            Verdict::Ignored => self.discard_message(peer, &Message::Artifact(route, artifact)),
             Verdict::Invalid(cause) => self.env.reject_artifact(peer, cause),
         }
     }

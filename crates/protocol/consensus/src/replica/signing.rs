@@ -10,8 +10,13 @@ use super::ranking::Ranking;
 use super::round::{Round, Selection};
 use crate::environment::Environment;
 use crate::roles::{GroupRoles, VoteRoles};
+use crate::shares::ShareOutcome;
 use crate::slots::Slots;
 use crate::{Action, Artifact, CombineResult, Message, Notarization, Route, Subject, backoff};
+
+/// What a share beyond its member's limit counts as discarded. It proves no fault, because a restart
+/// resets what a member has signed, but about ten of them exhaust the sender's allowance.
+const EXCESSIVE_SHARE_BYTES: usize = 8 << 10;
 
 impl Round {
     /// Returns the group that signs `subject` and the message that it signs, unless the signature
@@ -105,21 +110,40 @@ impl Replica {
         subject: Subject,
         share: BlsSignature,
     ) {
-        let Some((roles, _)) = self.round.find_open_subject(&self.env, subject) else { return };
+        match self.collect_share(peer, subject, share) {
+            ShareOutcome::Stored => {}
+            ShareOutcome::Discarded => self.discard_message(peer, &Message::Share(subject, share)),
+            ShareOutcome::Excessive => {
+                self.deferred.add_discarded_bytes(peer, EXCESSIVE_SHARE_BYTES)
+            }
+        }
+    }
+
+    fn collect_share(
+        &mut self,
+        peer: ValidatorId,
+        subject: Subject,
+        share: BlsSignature,
+    ) -> ShareOutcome {
+        let Some((roles, _)) = self.round.find_open_subject(&self.env, subject) else {
+            return ShareOutcome::Discarded;
+        };
         let Some(member_index) = roles.get_member_index(peer) else {
             // Final blocks and their unique beacons determine the group, so a correct sender agrees
             // on it. Only an outdated address book gives a member an unregistered ID.
             if is_registered(peer) {
                 self.env.ban_peer(peer, BanCause::NonMemberShare(subject.get_height()));
             }
-            return;
+            return ShareOutcome::Discarded;
         };
-        if roles.collectors.contains(self.env.local_id)
-            || self.volunteers.has_offered(subject.get_group_height())
+        if !roles.collectors.contains(self.env.local_id)
+            && !self.volunteers.has_offered(subject.get_group_height())
         {
-            self.round.share_collector.add_share(subject, peer, member_index, share);
-            self.start_combining(subject);
+            return ShareOutcome::Discarded;
         }
+        let outcome = self.round.share_collector.add_share(subject, peer, member_index, share);
+        self.start_combining(subject);
+        outcome
     }
 
     pub(super) fn handle_combined_shares(&mut self, result: &CombineResult) {

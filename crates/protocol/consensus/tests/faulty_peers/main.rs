@@ -5,6 +5,7 @@ mod batches;
 mod beacon;
 mod catch_up;
 mod collector;
+mod discards;
 mod early_prepare;
 mod notary;
 mod participation;

@@ -104,3 +104,16 @@ fn primary_aggregator_offers_in_every_fourth_period_of_a_long_wait() {
     });
     assert_eq!([offer_counts[0], offer_counts[2]], [5, 10]);
 }
+
+/// A source reads 1,000 frames a second from a guest, and an observer needs most for its catch-up.
+#[test]
+fn sends_at_most_200_statuses_a_second_at_the_shortest_network_delay() {
+    let mut host = Host::start_with(find_plain_voter(), |context| {
+        (context.parameters.round_interval_ms, context.parameters.network_delay_ms) = (5000, 1);
+    });
+    let is_status = |message: &Message| matches!(message, Message::Status(_));
+    let counts =
+        (0..10_000).map(|_| host.poll_messages(Duration::from_micros(100), is_status).len());
+    let status_count: usize = counts.sum();
+    assert!((100..=200).contains(&status_count), "{status_count}");
+}

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use dervanta_network::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::harness::*;
 
@@ -119,4 +121,37 @@ async fn dials_a_loopback_address_on_a_public_chain_only_as_a_seed() {
     config.seeds = vec![cluster.peers[1].clone()];
     Node::start(config, Timeouts::default()).await.send_number(peer.id, 2);
     assert_eq!(peer.wait_for_numbers(1).await, [2]);
+}
+
+/// Sends an invalid request from `source`, and returns whether the node has read all of it. A socket
+/// that is closed with unread bytes resets its connection.
+async fn send_invalid_request(node: &Node, source: [u8; 4]) -> bool {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((source, 0).into()).unwrap();
+    let mut stream = socket.connect(node.network.get_local_address()).await.unwrap();
+    stream.write_all(&[9; 106]).await.is_ok() && stream.read(&mut [0]).await.is_ok()
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn reads_no_request_of_a_source_with_many_refusals_and_admits_others() {
+    let cluster = Cluster::new(2);
+    let (node, peer) = cluster.start_pair(Timeouts::default()).await;
+    let send_requests = async { while send_invalid_request(&node, [127, 0, 0, 2]).await {} };
+    tokio::time::timeout(Duration::from_secs(60), send_requests).await.expect("a reset");
+    peer.send_number(node.id, 1);
+    assert_eq!(node.wait_for_numbers(1).await, [1]);
+}
+
+#[tokio::test]
+async fn keeps_a_pending_handshake_during_more_refusals_than_its_limit() {
+    let timeouts = Timeouts { handshake: LONG_DURATION, ..Timeouts::default() };
+    let cluster = Cluster::new(1);
+    let node = Node::start(cluster.create_config(0), timeouts).await;
+    let pending_stream = TcpStream::connect(node.network.get_local_address()).await.unwrap();
+    for _ in 0..4200 {
+        assert!(send_invalid_request(&node, [127, 0, 0, 1]).await);
+    }
+    let error = pending_stream.try_read(&mut [0]).unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::WouldBlock);
 }

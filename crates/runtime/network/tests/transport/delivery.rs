@@ -151,3 +151,17 @@ async fn delivers_to_a_reading_peer_after_stalled_peers_fill_the_total() {
         assert!(receiver.wait_for_messages(1).await == [(sender.id, priority, message)]);
     }
 }
+
+#[tokio::test]
+async fn delivers_the_messages_of_a_paused_peer_after_the_pause() {
+    let cluster = Cluster::new(2);
+    let (node, peer) = cluster.start_pair(Timeouts::default()).await;
+    peer.send_number(node.id, 0);
+    node.wait_for_numbers(1).await;
+    let (start_time, duration) = (std::time::Instant::now(), Duration::from_millis(300));
+    node.network.pause_peer(peer.id, duration);
+    peer.send_number(node.id, 1);
+    assert_eq!(node.wait_for_numbers(2).await, [0, 1]);
+    assert!(start_time.elapsed() >= duration);
+    assert_eq!(*node.recorder.link_changes.lock(), [true]);
+}

@@ -3,7 +3,9 @@
 //! It never waits for a disk. Durability is an input, which releases the actions that rest on it.
 
 mod held_actions;
+mod stall_log;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use dervanta_types::{FinalBlock, Height, ValidatorId, View};
 use tracing::{info, warn};
 
 use self::held_actions::HeldActions;
+use self::stall_log::StallLog;
 use crate::interface::{ConsensusInput, ExecutorInput, Host, LinkOwner, Output};
 use crate::jobs::Job;
 use crate::publication::Publication;
@@ -32,6 +35,7 @@ pub struct ConsensusDriver {
     /// The confirmed time of the parent of the replica's height.
     parent_time_ms: u64,
     monitor: Monitor,
+    stall_log: StallLog,
     /// The newest view whose roles the API serves.
     published_view: (Height, View),
     log_tracker: LogTracker,
@@ -61,6 +65,7 @@ impl ConsensusDriver {
             replica: Replica::new(config, safety, context, chain.head.get_clock().read_now()),
             chain,
             host,
+            stall_log: StallLog::default(),
             published_view: Default::default(),
             log_tracker: LogTracker::default(),
             held_actions: HeldActions::default(),
@@ -75,6 +80,11 @@ impl ConsensusDriver {
     /// Returns the replica.
     pub fn get_replica(&self) -> &Replica {
         &self.replica
+    }
+
+    /// Returns the bytes of each peer's messages that the replica has discarded since the last call.
+    pub fn take_discarded_bytes(&mut self) -> BTreeMap<ValidatorId, usize> {
+        self.replica.take_discarded_bytes()
     }
 
     /// Handles an event from another component or from the transport.
@@ -207,6 +217,7 @@ impl ConsensusDriver {
         if !self.monitor.is_update_due(now) {
             return;
         }
+        self.stall_log.log_collection(&self.replica, now);
         let (state, shared) = (self.chain.head.read_state(), &self.chain.diagnosis);
         let validators = state.membership.get_validator_set(state.tip.height.get_next());
         let status = HostStatus {
