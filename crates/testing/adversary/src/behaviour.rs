@@ -81,6 +81,12 @@ pub enum Behaviour {
     OmitShard,
     #[value(skip)]
     CancelVotes,
+    #[value(skip)]
+    KindFlood,
+    #[value(skip)]
+    LimitFlood,
+    #[value(skip)]
+    RedialFlood,
 }
 
 /// These need several shards, so `value_variants` hides them from random mixes and schedules.
@@ -92,11 +98,19 @@ const SHARD_BEHAVIOURS: [(Behaviour, &str); 5] = [
     (Behaviour::CancelVotes, "cancel-votes"),
 ];
 
+/// These need a real transport, so `value_variants` hides them from random mixes and the simulator.
+const TRANSPORT_BEHAVIOURS: [(Behaviour, &str); 3] = [
+    (Behaviour::KindFlood, "kind-flood"),
+    (Behaviour::LimitFlood, "limit-flood"),
+    (Behaviour::RedialFlood, "redial-flood"),
+];
+
 fn iter_names() -> impl Iterator<Item = (Behaviour, String)> {
     let names = Behaviour::value_variants().iter().filter_map(|&behaviour| {
         Some((behaviour, behaviour.to_possible_value()?.get_name().to_owned()))
     });
-    names.chain(SHARD_BEHAVIOURS.map(|(behaviour, name)| (behaviour, name.to_owned())))
+    let hidden_names = SHARD_BEHAVIOURS.into_iter().chain(TRANSPORT_BEHAVIOURS);
+    names.chain(hidden_names.map(|(behaviour, name)| (behaviour, name.to_owned())))
 }
 
 impl Behaviour {

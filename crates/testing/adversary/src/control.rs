@@ -77,6 +77,13 @@ impl Control {
             || (behaviours.contains(&Behaviour::Random) && random_mix.contains(&behaviour))
     }
 
+    /// Returns whether a flood is enabled by name. One in a random mix stays small, because a
+    /// suspension would hide the later mixes.
+    pub(crate) fn is_flooding(&self) -> bool {
+        let floods = [Behaviour::ShareFlood, Behaviour::KindFlood, Behaviour::LimitFlood];
+        floods.iter().any(|flood| self.state.lock().settings.behaviours.contains(flood))
+    }
+
     /// Returns whether [`Behaviour::Censor`] is enabled and targets one of `entries`.
     pub(crate) fn is_any_censored(&self, entries: &[Entry]) -> bool {
         let target = self.state.lock().settings.censored_sender;

@@ -11,13 +11,13 @@ use dervanta_consensus::{
 use dervanta_context::IdentitySigner;
 use dervanta_lanes::{self as lanes, ChainTip, DataPath};
 use dervanta_membership::{Identity, Membership};
-use dervanta_node_core::{Extension, PeerMessage};
+use dervanta_node_core::{Extension, MessageSender, PeerMessage};
 use dervanta_types::{ChainId, ValidatorTransaction};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use crate::{
-    Control, DataPathAdversary, FaultyMember, ReplicaAdversary, falsify_catch_up_message,
-    falsify_sync_message,
+    Control, DataPathAdversary, FaultyMember, MessageFlood, ReplicaAdversary,
+    falsify_catch_up_message, falsify_sync_message,
 };
 
 /// `None` until the data path starts.
@@ -37,6 +37,7 @@ pub struct FaultyExtension {
     chain_id: OnceLock<ChainId>,
     replica: Mutex<Option<ReplicaAdversary>>,
     data_path: SharedDataPath,
+    flood: Arc<MessageFlood>,
 }
 
 impl FaultyExtension {
@@ -47,7 +48,8 @@ impl FaultyExtension {
         let create_signer: SignerFactory =
             Box::new(move || Box::new(IdentitySigner(signer_identity.clone())));
         let wrap_backend = |backend, _, _| backend;
-        Self { control, identity, create_signer, wrap_backend, chain_id, replica, data_path }
+        let flood = Arc::new(MessageFlood::new(control.clone()));
+        Self { control, identity, create_signer, wrap_backend, chain_id, replica, data_path, flood }
     }
 
     /// Replaces the keys of votes and proposals.
@@ -63,6 +65,11 @@ impl FaultyExtension {
         Self { wrap_backend, ..self }
     }
 
+    /// Returns the floods of every kind of message, which need a thread that polls them.
+    pub fn get_flood(&self) -> Arc<MessageFlood> {
+        self.flood.clone()
+    }
+
     /// Returns the handle that selects the behaviours.
     pub fn get_control(&self) -> &Control {
         &self.control
@@ -74,6 +81,14 @@ fn lock_adversary<T>(adversary: &Mutex<Option<T>>) -> MappedMutexGuard<'_, T> {
 }
 
 impl Extension for FaultyExtension {
+    fn attach_sender(&self, send_message: MessageSender) {
+        self.flood.attach_sender(send_message);
+    }
+
+    fn obeys_traffic_limits(&self) -> bool {
+        !self.control.is_flooding()
+    }
+
     fn start_replica(&self, config: &ReplicaConfig, context: &HeightContext) {
         let config = ReplicaConfig { signer: (self.create_signer)(), ..*config };
         *self.replica.lock() = Some(ReplicaAdversary::new(self.control.clone(), config, context));
@@ -110,6 +125,7 @@ impl Extension for FaultyExtension {
     }
 
     fn filter_message<'a>(&self, message: &'a PeerMessage) -> Option<Cow<'a, PeerMessage>> {
+        self.flood.record_message(message);
         let false_message = match message {
             PeerMessage::Consensus(message) => {
                 falsify_catch_up_message(&self.control, message).map(PeerMessage::Consensus)

@@ -5,7 +5,9 @@
 
 mod api;
 mod control_files;
+mod floods;
 mod sync_peer;
+mod transport;
 
 use std::sync::Arc;
 
@@ -17,6 +19,7 @@ use dervanta_node::{NodeOptions, log_node_failure, run_node_with, start_logging}
 
 use crate::api::FaultyBackend;
 use crate::control_files::follow_control_files;
+use crate::floods::start_floods;
 use crate::sync_peer::{SyncFault, run_sync_peer};
 
 /// A faulty validator for fault tests on local devnets
@@ -60,7 +63,8 @@ fn run_faulty_node(options: NodeOptions, behaviours: &str, behaviour_seed: u64) 
     let identity = KeyDirectory::open(&options.key_directory)?.get_identity().clone();
     let control = Control::new(behaviour_seed);
     follow_control_files(control.clone(), options.clone(), default_settings)?;
-    let extension =
-        FaultyExtension::new(control, Arc::new(identity)).with_backend(FaultyBackend::wrap_backend);
+    let extension = FaultyExtension::new(control.clone(), Arc::new(identity))
+        .with_backend(FaultyBackend::wrap_backend);
+    start_floods(control, extension.get_flood(), options.clone())?;
     run_node_with(options, Arc::new(extension)).inspect_err(log_node_failure)
 }

@@ -8,13 +8,14 @@ use bytes::Bytes;
 use dervanta_chain::genesis::Genesis;
 use dervanta_consensus::{Message, Status};
 use dervanta_crypto::hash_bytes;
-use dervanta_network::{Config, Handler, Network, PeerId, Priority};
-use dervanta_node::keys::KeyDirectory;
-use dervanta_node::{NodeOptions, PeerMessage, WIRE_VERSION, list_peers};
+use dervanta_network::{Handler, Network, PeerId, Priority};
+use dervanta_node::{NodeOptions, PeerMessage};
 use dervanta_storage::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
 use dervanta_sync::{ChunkId, Offers, SyncMessage, SyncRequest};
 use dervanta_transfer::BlockRequest;
 use dervanta_types::Height;
+
+use crate::transport::create_transport_config;
 
 /// One chunk request in this interval exceeds a server's whole budget.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
@@ -58,16 +59,7 @@ struct SyncPeer {
 
 /// Takes the place of the genesis validator of `options`, until the process ends.
 pub fn run_sync_peer(options: &NodeOptions, fault: SyncFault) -> Result<()> {
-    let genesis = Genesis::open(&options.genesis)?;
-    let config = Config {
-        secret_key: KeyDirectory::open(&options.key_directory)?.get_identity().network_secret,
-        network_id: genesis.chain_id.0,
-        wire_version: WIRE_VERSION,
-        listen_address: options.listen,
-        peers: list_peers(&genesis.load_membership()?),
-        seeds: Vec::new(),
-        conditions: Default::default(),
-    };
+    let config = create_transport_config(options, &Genesis::open(&options.genesis)?)?;
     let validators = Vec::from_iter(config.peers.keys().copied());
     let (sender, receiver) = mpsc::sync_channel(MAX_QUEUED_MESSAGE_COUNT);
     let runtime =

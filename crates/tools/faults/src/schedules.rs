@@ -58,7 +58,7 @@ pub(crate) const PRODUCER_BEHAVIOURS: [&str; 5] = [
     "equivocate-batches",
 ];
 const RELAY_BEHAVIOURS: [&str; 3] = ["delay-batches", "withhold-batches", "subscribe-all"];
-const OTHER_BEHAVIOURS: [&str; 31] = [
+const OTHER_BEHAVIOURS: [&str; 34] = [
     "censor",
     "equivocate",
     "split-view",
@@ -80,6 +80,9 @@ const OTHER_BEHAVIOURS: [&str; 31] = [
     "invalid-shares",
     "invalid-votes",
     "share-flood",
+    "kind-flood",
+    "limit-flood",
+    "redial-flood",
     "drop-relay",
     "selective-reveal",
     "drop-transactions",

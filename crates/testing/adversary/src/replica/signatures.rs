@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use dervanta_consensus::{Grid, Message, Subject};
-use dervanta_types::{BlockId, View};
+use dervanta_types::{BlockId, Height, View};
 
 use super::environment::{Envelope, Environment};
 use super::participation::is_signature;
@@ -51,10 +51,11 @@ pub fn filter_envelope(env: &mut Environment, mut envelope: Envelope) -> Option<
 }
 
 /// Sends each collector 2,000 shares a second, for invented blocks of this and later views. No
-/// such block reaches a threshold, so no collector verifies a share and bans the sender.
+/// such block reaches a threshold, so no collector verifies a share.
 #[derive(Default)]
 pub struct ShareFlood {
     next_burst_time: Duration,
+    last_burst_view: Option<(Height, View)>,
 }
 
 impl ShareFlood {
@@ -64,6 +65,11 @@ impl ShareFlood {
         if !env.control.is_enabled(Behaviour::ShareFlood)
             || !env.clock.has_reached(self.next_burst_time)
         {
+            return;
+        }
+        let current_view = Some((round.context.get_height(), view));
+        let is_repeat = std::mem::replace(&mut self.last_burst_view, current_view) == current_view;
+        if is_repeat && !env.control.is_flooding() {
             return;
         }
         env.control.record_action(Behaviour::ShareFlood);
