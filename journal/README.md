@@ -95,6 +95,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [critical-path](critical-path.md): Shortening the time from a proposal to a receipt.
 - [share-collectors](share-collectors.md): Sending shares to collectors instead of flooding them.
 - [share-floods](share-floods.md): The traffic that flooded shares caused.
+- [message-floods](message-floods.md): Bans, rates and a budget of discarded bytes, after a flood halted 10,000 validators.
 - [node-clock](node-clock.md): How a node treats steps of the system clock.
 
 ## Network and transactions in transit

@@ -27,6 +27,19 @@ fleet.classes = [
     { name = "unreachable", fraction = 0.5, inbound_blocked = true },
 ]
 "#;
+/// A quorum needs every correct node, and each liar offers each collector 1.8 Mbit/s.
+const FLOOD_PLAN: &str = r#"
+version = 1
+rate = 4
+phases = [
+    { name = "withhold", duration = "6s", action = { lie = { fraction = 0.3, behaviours = "withhold" } } },
+    { name = "onset", duration = "15s", action = { lie = { fraction = 0.3, behaviours = "share-flood,withhold" } } },
+    { name = "flood", duration = "10s" },
+]
+"#;
+const FLOOD_COMMAND: &str = "testnet emulate --plan plan.toml --output-directory run --nodes 10 \
+    --nodes-per-host 5 --downlink-mbit-per-second 0.8 --load-count 1 --loss-percent 0 --accounts 100 \
+    --items 100 --group-count 2 --round-interval 1s --threads 1 --start-delay 14s --drain-timeout 1m";
 const COMMAND: &str = "testnet emulate --plan plan.toml --output-directory run --nodes 4 \
     --load-count 1 --loss-percent 0 --accounts 100 --items 100 --group-count 2 --round-interval 1s \
     --threads 1 --start-delay 10s --drain-timeout 2m";
@@ -81,10 +94,36 @@ fn applies_the_classes_of_a_fleet_or_names_the_missing_privilege() {
     assert!(report["phases"][0]["network"]["blocked_count"].as_u64() > Some(0));
 }
 
+/// Without the defences against floods, the downlinks overflow until the end, and the chain all but halts.
+///
+/// The liars run `dervanta-byzantine`, which `cargo test --workspace` builds beside `dervanta`.
+#[test]
+fn finalizes_during_a_share_flood_on_shared_downlinks_or_names_the_missing_privilege() {
+    let workspace = create_workspace(FLOOD_PLAN);
+    if !can_create_machines() {
+        return workspace.assert_failure(FLOOD_COMMAND, "cannot create a ");
+    }
+    let report = workspace.run_command(FLOOD_COMMAND);
+    let [onset, flood] = [1, 2].map(|index| &report["phases"][index]);
+    println!("{} {}\n{} {}", onset["network"], onset["blocks"], flood["network"], flood["blocks"]);
+    assert_eq!(
+        [&report["violations"], &report["unexpected_exit_count"], &report["total"]["unknown"]],
+        [0; 3]
+    );
+    assert!(onset["network"]["overflow_count"].as_u64() > Some(0), "{}", onset["network"]);
+    let [overflow_count, sent_count] =
+        ["overflow_count", "sent_count"].map(|field| flood["network"][field].as_u64().unwrap());
+    assert!(20 * overflow_count < sent_count, "{}", flood["network"]);
+    assert!(flood["blocks"]["count"].as_u64() > Some(0), "{}", flood["network"]);
+}
+
 #[test]
 fn rejects_invalid_settings_before_creating_anything() {
     for (plan, flags, expected_text) in [
         (PLAN, "--uplink-mbit-per-second 0", "uplink_mbit_per_second is 0"),
+        (PLAN, "--downlink-mbit-per-second 0", "--downlink-mbit-per-second is 0"),
+        (PLAN, "--nodes-per-host 3", "expected a multiple of --nodes-per-host 3"),
+        (PLAN, "--nodes-per-host 2", "partitions, fleet classes and --silent-crashes need 1"),
         (PLAN, "--wan", "--wan would add its delays"),
         (&PLAN.replace("loss_percent = 5", "loss_percent = 101"), "", "loss_percent is 101"),
         (&PLAN.replace("loss_percent", "churn_per_hour"), "", "no spare nodes"),

@@ -43,7 +43,7 @@ impl Machines {
             let process = namespace.run_function(|| Process::spawn(&command, &log_path))?;
             anyhow::Ok(Machine { process, log_path })
         };
-        let (host_namespaces, load_namespaces) = namespaces.split_at(topology.node_count);
+        let (host_namespaces, load_namespaces) = namespaces.split_at(topology.host_count);
         for (index, namespace) in host_namespaces.iter().enumerate() {
             let command = options.build_host_command(index, topology, start_time)?;
             self.hosts.push(start_machine(namespace, command, format!("host-{index}.log"))?);

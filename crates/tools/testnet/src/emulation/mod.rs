@@ -1,7 +1,7 @@
 //! `testnet emulate`: a whole planned run on one Linux machine, over an emulated wide-area network.
 //!
-//! Each node and each load generator gets a network namespace. Their packets pass through the
-//! [`Router`], so the kernel's TCP experiences the delay, the loss and the uplink limit. The
+//! Each host of nodes and each load generator gets a network namespace. Their packets pass through the
+//! [`Router`], so the kernel's TCP experiences the delay, the loss and the links' limits. The
 //! namespaces run the same commands as the machines of a real testnet.
 
 mod machines;
@@ -20,7 +20,7 @@ use dervanta_devnet::layout::Layout;
 use dervanta_devnet::process::raise_open_file_limit;
 use dervanta_devnet::{ChainFlags, DevnetManifest, run_until_signal};
 use dervanta_load::Shard;
-use dervanta_plan::{Fleet, NodeSets};
+use dervanta_plan::{Fleet, NodeSets, Step};
 use dervanta_types::Parameters;
 use dervanta_types::clock::get_unix_time_ms;
 
@@ -40,26 +40,30 @@ use super::{
 const BASE_START_DELAY: Duration = Duration::from_secs(10);
 /// Two rounds for the restart fences, and four for the load's setup.
 const START_ROUND_COUNT: u32 = 6;
+const MIN_DOWNLINK_MBIT_PER_SECOND: f64 = 0.01;
 const MAX_START_DELAY: Duration = Duration::from_secs(86_400);
 
 /// Runs the plan and writes its report. SIGINT or SIGTERM ends the run early, with a partial report.
 pub async fn run_emulation(options: &EmulateOptions) -> Result<TestnetReport> {
     raise_open_file_limit();
     let plan = Plan::read_timed(&options.plan)?;
-    check_options(options, &plan)?;
-    let start_delay = resolve_start_delay(options)?;
     let node_count = options.chain.nodes.context("--nodes is required")? as usize;
-    let topology = Topology { node_count, load_count: options.load_count as usize };
+    check_options(options, &plan)?;
+    check_shared_hosts(options, &plan, node_count)?;
+    let start_delay = resolve_start_delay(options)?;
+    let host_count = node_count / options.nodes_per_host as usize;
+    let topology = Topology { host_count, load_count: options.load_count as usize };
     let (namespaces, devices): (Vec<_>, _) =
         (0..topology.count_machines()).map(Namespace::create_machine).collect::<Result<_>>()?;
-    let chain_id = prepare_directory(options, &plan.fleet, node_count)?.chain_id;
+    let chain_id = prepare_directory(options, &plan.fleet, host_count)?.chain_id;
 
     let path = Layout(options.get_network_directory()).get_configuration_path();
     let sets = plan.resolve_nodes(&Configuration::read(&path)?)?;
     let start_time = (get_unix_time_ms() + start_delay.as_millis() as u64).div_ceil(1000);
     let periods = list_periods(options, &plan, &sets, Timeline { start_time });
     let placement = Placement::new(topology, &plan.fleet, &sets);
-    let router = Router::start_workers(placement, devices, periods)?;
+    let router =
+        Router::start_workers(placement, devices, periods, options.downlink_mbit_per_second)?;
     eprintln!("Starting {node_count} nodes; the first phase begins in {start_delay:?}");
     let mut machines = Machines::default();
     let result = run_until_signal(async {
@@ -91,6 +95,12 @@ pub async fn run_emulation(options: &EmulateOptions) -> Result<TestnetReport> {
 
 fn check_options(options: &EmulateOptions, plan: &Plan) -> Result<()> {
     options.link.check_values()?;
+    if let Some(rate) = options.downlink_mbit_per_second {
+        ensure!(
+            rate >= MIN_DOWNLINK_MBIT_PER_SECOND,
+            "--downlink-mbit-per-second is {rate}; expected at least {MIN_DOWNLINK_MBIT_PER_SECOND}"
+        );
+    }
     for load_index in 0..options.load_count {
         check_load_size(plan, Shard::new(load_index, options.load_count)?)?;
     }
@@ -104,6 +114,23 @@ fn check_options(options: &EmulateOptions, plan: &Plan) -> Result<()> {
         fs::read_dir(directory).into_iter().flatten().next().is_none(),
         "--output-directory {} is not empty",
         directory.display()
+    );
+    Ok(())
+}
+
+/// Packets show only their machines, so a fault of one node's packets needs a machine for each node.
+fn check_shared_hosts(options: &EmulateOptions, plan: &Plan, node_count: usize) -> Result<()> {
+    let nodes_per_host = options.nodes_per_host as usize;
+    ensure!(
+        node_count.is_multiple_of(nodes_per_host),
+        "--nodes is {node_count}; expected a multiple of --nodes-per-host {nodes_per_host}"
+    );
+    let has_partition =
+        plan.iter_steps().any(|step| matches!(step, Step::Partition(_) | Step::Separate(_)));
+    ensure!(
+        nodes_per_host == 1
+            || !(has_partition || options.silent_crashes || !plan.fleet.classes.is_empty()),
+        "--nodes-per-host is {nodes_per_host}; partitions, fleet classes and --silent-crashes need 1"
     );
     Ok(())
 }
@@ -123,16 +150,16 @@ fn resolve_start_delay(options: &EmulateOptions) -> Result<Duration> {
 fn prepare_directory(
     options: &EmulateOptions,
     fleet: &Fleet,
-    node_count: usize,
+    host_count: usize,
 ) -> Result<DevnetManifest> {
     let regions =
-        if fleet.configured_regions { fleet.list_regions(node_count) } else { Vec::new() };
+        if fleet.configured_regions { fleet.list_regions(host_count) } else { Vec::new() };
     let wide_area_delay = Duration::from_millis(Parameters::default().network_delay_ms);
     let network_delay = options.chain.network_delay.or(Some(wide_area_delay));
     let manifest = prepare_testnet(&PrepareOptions {
-        hosts: (0..node_count).map(|index| get_address(index).to_string()).collect(),
+        hosts: (0..host_count).map(|index| get_address(index).to_string()).collect(),
         hosts_file: None,
-        nodes_per_host: 1,
+        nodes_per_host: options.nodes_per_host,
         spares_per_host: 0,
         seed: rand::random::<u64>().to_string(),
         directory: options.get_network_directory(),

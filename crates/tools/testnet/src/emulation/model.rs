@@ -11,25 +11,25 @@ use rand::{RngExt, SeedableRng};
 use crate::LinkSettings;
 
 const REGION_COUNT: usize = LinkConditions::REGION_COUNT;
-/// An uplink's drop-tail queue holds what it transmits in this time.
+/// A link's drop-tail queue holds what it transmits in this time.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 
-/// The emulated machines: one for each node, followed by the load machines.
+/// The emulated machines: the hosts of the nodes, followed by the load machines.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Topology {
-    pub node_count: usize,
+    pub host_count: usize,
     pub load_count: usize,
 }
 
 impl Topology {
     pub fn count_machines(self) -> usize {
-        self.node_count + self.load_count
+        self.host_count + self.load_count
     }
 }
 
 /// The region and the profile of each machine.
 pub(super) struct Placement {
-    node_count: usize,
+    host_count: usize,
     regions: Vec<u8>,
     profiles: Vec<MachineProfile>,
 }
@@ -37,12 +37,17 @@ pub(super) struct Placement {
 impl Placement {
     /// Load machines are spaced evenly over the regions, and belong to no class.
     pub fn new(topology: Topology, fleet: &Fleet, sets: &NodeSets) -> Self {
-        let Topology { node_count, load_count } = topology;
+        let Topology { host_count, load_count } = topology;
         let (mut regions, mut profiles) =
-            (fleet.list_regions(node_count), fleet.list_profiles(sets));
+            (fleet.list_regions(host_count), fleet.list_profiles(sets));
         regions.extend((0..load_count).map(|index| (index * REGION_COUNT / load_count) as u8));
         profiles.resize(topology.count_machines(), MachineProfile::default());
-        Self { node_count, regions, profiles }
+        Self { host_count, regions, profiles }
+    }
+
+    /// Returns the number of machines that run nodes. They precede the load machines.
+    pub fn count_hosts(&self) -> usize {
+        self.host_count
     }
 
     fn get_propagation_delay(&self, source: usize, destination: usize) -> Duration {
@@ -70,7 +75,7 @@ impl NetworkState {
 
     fn is_blocked(&self, placement: &Placement, source: usize, packet: PacketHeader) -> bool {
         let ends = [source, packet.destination];
-        let is_between_nodes = ends.iter().all(|&index| index < placement.node_count);
+        let is_between_nodes = ends.iter().all(|&index| index < placement.host_count);
         let is_filtered = packet.is_connection_request
             && placement.profiles[packet.destination].is_inbound_blocked;
         (is_between_nodes && (is_filtered || self.conditions.is_link_blocked(ends)))
@@ -96,21 +101,53 @@ pub(super) enum DropCause {
     RandomLoss,
 }
 
+/// A link with a drop-tail queue.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct LinkQueue {
+    /// Time at which the last queued packet has been transmitted.
+    idle_time: Instant,
+}
+
+impl LinkQueue {
+    pub fn new(now: Instant) -> Self {
+        Self { idle_time: now }
+    }
+
+    /// Returns the time at which a packet of `byte_count`, queued at `now`, has been transmitted.
+    pub fn queue_packet(
+        &mut self,
+        byte_count: usize,
+        mbit_per_second: f64,
+        now: Instant,
+    ) -> Result<Instant, DropCause> {
+        if self.idle_time > now + MAX_QUEUE_DELAY {
+            return Err(DropCause::QueueOverflow);
+        }
+        let duration = Duration::from_secs_f64(byte_count as f64 * 8.0 / 1e6 / mbit_per_second);
+        self.idle_time = self.idle_time.max(now) + duration;
+        Ok(self.idle_time)
+    }
+}
+
 /// The path from one machine to all others.
 pub(super) struct Uplink<'a> {
     placement: &'a Placement,
     source: usize,
-    /// Time at which the last queued packet has been transmitted.
-    idle_time: Instant,
+    queue: LinkQueue,
     rng: StdRng,
 }
 
 impl<'a> Uplink<'a> {
     pub fn new(placement: &'a Placement, source: usize, now: Instant) -> Self {
-        Self { placement, source, idle_time: now, rng: StdRng::seed_from_u64(source as u64) }
+        Self {
+            placement,
+            source,
+            queue: LinkQueue::new(now),
+            rng: StdRng::seed_from_u64(source as u64),
+        }
     }
 
-    /// Returns the time at which `packet`, sent at `now`, reaches its destination.
+    /// Returns the time at which `packet`, sent at `now`, reaches the downlink of its destination.
     pub fn schedule_packet(
         &mut self,
         state: &NetworkState,
@@ -124,22 +161,18 @@ impl<'a> Uplink<'a> {
             sender.loss_percent.into_iter().chain(receiver.loss_percent).reduce(f64::max);
         let LinkSettings { loss_percent, uplink_mbit_per_second } =
             state.settings.replace_values(class_loss_percent, sender.uplink_mbit_per_second);
-        if self.idle_time > now + MAX_QUEUE_DELAY {
-            return Err(DropCause::QueueOverflow);
-        }
-        self.idle_time = self.idle_time.max(now);
         // A load machine represents many players, who do not share an uplink.
-        if self.source < self.placement.node_count {
-            let mbit_count = byte_count as f64 * 8.0 / 1e6;
-            self.idle_time += Duration::from_secs_f64(mbit_count / uplink_mbit_per_second);
-        }
+        let departure_time = match self.source < self.placement.host_count {
+            true => self.queue.queue_packet(byte_count, uplink_mbit_per_second, now)?,
+            false => now,
+        };
         if state.is_blocked(self.placement, self.source, packet) {
             return Err(DropCause::Blocked);
         }
         if self.rng.random_bool(loss_percent / 100.0) {
             return Err(DropCause::RandomLoss);
         }
-        Ok(self.idle_time + self.placement.get_propagation_delay(self.source, destination))
+        Ok(departure_time + self.placement.get_propagation_delay(self.source, destination))
     }
 }
 
@@ -147,7 +180,7 @@ impl<'a> Uplink<'a> {
 mod tests {
     use super::*;
 
-    const TOPOLOGY: Topology = Topology { node_count: 16, load_count: 4 };
+    const TOPOLOGY: Topology = Topology { host_count: 16, load_count: 4 };
     /// A packet of 1,250 bytes takes 1 ms.
     const SETTINGS: LinkSettings = LinkSettings { loss_percent: 0.0, uplink_mbit_per_second: 10.0 };
 
@@ -161,7 +194,7 @@ mod tests {
     }
 
     fn create_placement() -> Placement {
-        Placement::new(TOPOLOGY, &Fleet::default(), &NodeSets::new(TOPOLOGY.node_count, &[], 0))
+        Placement::new(TOPOLOGY, &Fleet::default(), &NodeSets::new(TOPOLOGY.host_count, &[], 0))
     }
 
     fn create_packet(destination: usize) -> PacketHeader {

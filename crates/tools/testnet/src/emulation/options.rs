@@ -23,7 +23,7 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(Debug, Clone, clap::Args)]
 #[command(
     mut_arg("nodes", |argument| argument
-        .help("Number of validators, each on its own emulated machine")
+        .help("Number of validators")
         .default_value("16")
         .value_parser(clap::value_parser!(u32).range(1..=MAX_NODE_COUNT))),
     mut_arg("network_delay", |argument| argument.help("Unit of the consensus timeouts [default: 500ms]")),
@@ -39,6 +39,13 @@ pub struct EmulateOptions {
     /// The links, in each phase that does not set other values.
     #[command(flatten)]
     pub link: LinkSettings,
+    /// Rate at which each machine of nodes can receive [default: unlimited]
+    #[arg(long, value_name = "RATE")]
+    pub downlink_mbit_per_second: Option<f64>,
+    /// Number of nodes that share each machine, with its uplink and its downlink
+    #[arg(long, value_name = "K", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=MAX_NODE_COUNT))]
+    pub nodes_per_host: u32,
     /// Drop the packets of a killed node's machine, which otherwise resets each connection
     #[arg(long)]
     pub silent_crashes: bool,
@@ -86,7 +93,7 @@ impl EmulateOptions {
         self.output_directory.join("records")
     }
 
-    /// Returns the `testnet start` command of node `index`.
+    /// Returns the `testnet start` command of host `index`.
     pub(super) fn build_host_command(
         &self,
         index: usize,
@@ -95,7 +102,8 @@ impl EmulateOptions {
     ) -> Result<Vec<String>> {
         let format_executable =
             |path: &Option<PathBuf>| path.as_deref().map(format_path).transpose();
-        let thread_count = self.threads.unwrap_or(compute_thread_count(topology.node_count)?);
+        let node_count = topology.host_count * self.nodes_per_host as usize;
+        let thread_count = self.threads.unwrap_or(compute_thread_count(node_count)?);
         let stop_delay = self.drain_timeout.saturating_add(CHECK_TIMEOUT);
         let flags = [
             ("--host-index", Some(index.to_string())),

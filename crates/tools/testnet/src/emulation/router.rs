@@ -1,13 +1,13 @@
 //! Threads that move packets between the machines' devices.
 //!
 //! Each worker reads the devices of some machines, and writes their packets to any device when they
-//! are due. Workers share no mutable state.
+//! are due. Workers share no mutable state but the downlinks.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::os::fd::AsFd;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -16,7 +16,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::setpriority_process;
 use tun_rs::SyncDevice;
 
-use super::model::{DropCause, NetworkState, Placement, Uplink};
+use super::model::{DropCause, LinkQueue, NetworkState, Placement, Uplink};
 use super::namespace::{MTU_BYTES, parse_header};
 use crate::PacketCounts;
 
@@ -36,6 +36,8 @@ struct Shared {
     placement: Placement,
     devices: Vec<SyncDevice>,
     periods: Vec<Period>,
+    /// The queue and the Mbit/s of each host's downlink. It is empty if they have no limit.
+    downlinks: Vec<(Mutex<LinkQueue>, f64)>,
     is_stopped: AtomicBool,
 }
 
@@ -51,10 +53,15 @@ impl Router {
         placement: Placement,
         devices: Vec<SyncDevice>,
         periods: Vec<Period>,
+        downlink_mbit_per_second: Option<f64>,
     ) -> Result<Self> {
         let core_count = thread::available_parallelism()?.get();
         let worker_count = core_count.div_ceil(CORES_PER_WORKER).min(devices.len());
-        let shared = Arc::new(Shared { placement, devices, periods, is_stopped: false.into() });
+        let create_downlink =
+            |_| Some((LinkQueue::new(Instant::now()).into(), downlink_mbit_per_second?));
+        let downlinks = (0..placement.count_hosts()).filter_map(create_downlink).collect();
+        let shared =
+            Arc::new(Shared { placement, devices, periods, downlinks, is_stopped: false.into() });
         let mut router = Self { shared, workers: Vec::new() };
         for worker_index in 0..worker_count {
             let shared = router.shared.clone();
@@ -93,6 +100,7 @@ struct Packet {
     /// Upper bound of the time that it waited in the sender's device.
     read_delay: Duration,
     destination: usize,
+    has_passed_downlink: bool,
     bytes: Box<[u8]>,
 }
 
@@ -120,7 +128,7 @@ impl<'a> Worker<'a> {
     fn route_packets(mut self, sources: Vec<usize>) -> Vec<PacketCounts> {
         // A user namespace does not permit this. The counts then show any late packets.
         let _ = setpriority_process(None, WORKER_NICE_VALUE);
-        let Shared { placement, devices, periods, is_stopped } = self.shared;
+        let Shared { placement, devices, periods, is_stopped, .. } = self.shared;
         let mut poll_time = Instant::now();
         let mut uplinks: Vec<_> =
             sources.iter().map(|&source| Uplink::new(placement, source, poll_time)).collect();
@@ -171,6 +179,7 @@ impl<'a> Worker<'a> {
                         sequence_number: self.next_sequence_number,
                         read_delay: now - previous_poll_time,
                         destination: header.destination,
+                        has_passed_downlink: false,
                         bytes: bytes.into(),
                     }));
                 }
@@ -187,6 +196,22 @@ impl<'a> Worker<'a> {
             && let Some(Reverse(packet)) = self.packets.pop()
         {
             let counts = &mut self.counts[self.period_index];
+            if !packet.has_passed_downlink
+                && let Some((queue, mbit_per_second)) =
+                    self.shared.downlinks.get(packet.destination)
+            {
+                let mut queue = queue.lock().expect("a worker does not panic");
+                match queue.queue_packet(packet.bytes.len(), *mbit_per_second, packet.arrival_time)
+                {
+                    Ok(arrival_time) => self.packets.push(Reverse(Packet {
+                        arrival_time,
+                        has_passed_downlink: true,
+                        ..packet
+                    })),
+                    Err(_) => counts.overflow_count += 1,
+                }
+                continue;
+            }
             counts.record_lateness(packet.read_delay + packet.arrival_time.elapsed());
             if self.shared.devices[packet.destination].send(&packet.bytes).is_err() {
                 counts.overflow_count += 1;
