@@ -1,6 +1,7 @@
 //! Measures each consensus role with the traffic of a large network, on one core and with real keys.
 //!
-//! `cargo run --release --example measure_roles -- [validator_count] [repetition_count]`
+//! `cargo run --release -p dervanta-context --example measure_roles -- [validator_count]
+//! [repetition_count]`
 //!
 //! Each line has the messages that the role receives, its CPU time, when it sends its result, and
 //! when it would if computation were free. Times are the best of the repetitions, and omit the

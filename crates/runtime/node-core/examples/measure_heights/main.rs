@@ -1,7 +1,7 @@
 //! Measures what a height without transactions costs one validator of a large network.
 //!
-//! `cargo run --release --example measure_heights -- DIRECTORY [validator_count] [height_count]
-//! [crashed_percent]`
+//! `cargo run --release -p dervanta-node-core --example measure_heights -- DIRECTORY
+//! [validator_count] [height_count] [crashed_percent]`
 //!
 //! A real node core gets one copy of each artifact, with real signatures. `DIRECTORY` keeps the genesis
 //! for later runs. The CPU times omit the transport and the safety log.
