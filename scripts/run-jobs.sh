@@ -1,24 +1,37 @@
 #!/usr/bin/env bash
 # Source this file, with `set -eo pipefail`.
 
-MIN_CONCURRENT_CORE_COUNT=16
 # The lines with which nextest, Cargo, Vitest, unittest, the linters and the audit name a failure.
 FAILURE_PATTERN='^ *(FAIL|TIMEOUT|SIG[A-Z]+|ABORT)[ :]|^test .* FAILED$|Unhandled|^error[:[]|^Diff in '
 FAILURE_PATTERN+='|: error[: ]|^check-installation:|SAFETY_VIOLATION|LIVENESS_TIMEOUT|INCOMPLETE'
 
-can_run_concurrently() {
-  [[ ${is_sequential:-false} == false ]] &&
-    (($(nproc 2>/dev/null || echo 1) >= MIN_CONCURRENT_CORE_COUNT))
+has_core_count() {
+  (($(nproc 2>/dev/null || echo 1) >= $1))
 }
 
-# Runs the function $1 in a subshell, which names the command that fails.
+# Runs the function $1 in a subshell, which names the command that fails. If DERVANTA_STAGE_LOG is
+# set, it appends the function's name, start time, exit status and end time to that file.
 run_job() (
+  job_name=$1 job_start_time=$(date +%s)
   # Bash starts a background job with SIGINT ignored, which would leave it running after Ctrl-C.
   trap - INT
   set -eE
   trap 'echo "failed command: $BASH_COMMAND" >&2' ERR
+  trap 'echo "$job_name $job_start_time $? $(date +%s)" >>"${DERVANTA_STAGE_LOG:-/dev/null}"' EXIT
   "$1"
 )
+
+# Prints the jobs of DERVANTA_STAGE_LOG as a table, with times relative to the Unix time $1.
+print_stage_durations() {
+  sort -k 2,2n -k 4,4nr "$DERVANTA_STAGE_LOG" | awk -v origin="$1" -v now="$(date +%s)" '
+    function format_time(seconds) { return sprintf("%d:%02d", seconds / 60, seconds % 60) }
+    function print_row(name, start, duration, note) {
+      printf "%-24s %6s %9s%s\n", name, start, duration, note
+    }
+    BEGIN { print_row("Stage", "Start", "Duration") }
+    { print_row($1, format_time($2 - origin), format_time($4 - $2), $3 ? "  failed" : "") }
+    END { print_row("Total", "", format_time(now - origin)) }'
+}
 
 # Prints at most 5 lines of the log $1 that name what failed.
 summarize_failures() {
@@ -30,13 +43,18 @@ summarize_failures() {
   } | cut -c 1-240 || true
 }
 
-# Runs each of the named functions, and fails if one does. With enough cores they run concurrently,
-# unless is_sequential is true, and the output of each follows that of the previous one. The last
-# lines name the failed tests.
+# Usage: run_jobs [--concurrent-from CORE_COUNT] FUNCTION...
+# Runs each function, and fails if one does. They run in turn, or concurrently with at least
+# CORE_COUNT cores. The output of each follows that of the previous one, and the last lines, on
+# stderr, name the failed tests.
 run_jobs() {
-  local job index log_directory pids=() failed_jobs=()
+  local job index log_directory is_concurrent=false pids=() failed_jobs=()
+  if [[ $1 == --concurrent-from ]]; then
+    has_core_count "$2" && is_concurrent=true
+    shift 2
+  fi
   log_directory=$(mktemp -d)
-  if can_run_concurrently; then
+  if [[ $is_concurrent == true ]]; then
     (run_job "$1" 2>&1 | tee "$log_directory/$1") &
     pids+=($!)
     for job in "${@:2}"; do
