@@ -191,6 +191,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 
 ## Test tools
 
+- [development-loop](development-loop.md): Where the time of the build and CI goes, and what shortened them.
 - [simulator](simulator.md): The deterministic simulator.
 - [byzantine-node](byzantine-node.md): A faulty validator on real sockets.
 - [fault-runner](fault-runner.md): Fault schedules on real processes.
