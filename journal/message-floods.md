@@ -13,7 +13,7 @@ Among 10,000 validators with 5 s rounds, 30% of liars with `share-flood` halted 
 | Whom to throttle | The largest sender; one queue of debt; equal parts of one budget | Equal parts, beyond a small allowance for each peer. A flooder sent 13 kB/s, and a correct lane parent sends 33. One queue would make a correct peer's small excess wait for all flooders. |
 | How to throttle | Only stop reading; only disconnect | Stop reading for up to 2 s, and then disconnect. A long pause ends in a timeout, and each of 3,000 new connections would fill a socket buffer again. |
 | Expiry | By height, or by time | By time, since the transport knows no heights. |
-| A banned peer's dial | Refuse by key, after 2 Diffie-Hellman operations; by address | By address, above 32 refusals a second. A flat ban of the address would exclude the 28 correct validators of a testnet host. |
+| A banned peer's dial | Refuse by key, after 2 Diffie-Hellman operations; by address | By address, above 32 refusals a second, unless a validator without a ban has connected from it. Any limit on that address would exclude the 28 correct validators of a testnet host. |
 | Liars for each kind | Construct each message, or repeat real ones | Repeat them, so that a new kind needs no new liar. |
 
 The observer's stall had a related cause. With `D` = 1 ms it sent 1,400 statuses a second to a validator that reads 1,000 frames from a guest, and its lag grew. With a floor of 5 ms it sends at most 240 frames, and has no lag.
@@ -48,7 +48,9 @@ In the last row the load alone overflows the link, and the chain stays slow afte
 - **The first fix still halted** at 1 Mbit/s and 10 tx/s. On a full link each flooder is slow, so it took over 20 s to use its allowance. A share beyond a member's 32 blocks now counts 8 KiB, and most liars are cut off within 5 s.
 - **With 2 s rounds, the old release did not halt** on links of 1 to 3 Mbit/s.
 - **The limit on pending handshakes counted finished ones.** 4,096 refused dials aborted any slower handshake.
+- **A review found three ways to hurt correct peers.** Twelve redialling liars kept their host's address closed 95% of the time, and 4,096 simultaneous bad handshakes closed one for 120 s. Suspended liars counted as debtors, so with 3,000 of them a correct peer's first excess share was a suspension. A lagging node counted its true neighbours' artifacts in full, since its grid was outdated. All three were found by reading, and are fixed.
+- **The liars that flood every kind prove less than they seem to.** They are cut off for the kinds that count as discarded. One that sends only batches is not.
 
 ## Open
 
-Lane messages, requests for data, and votes and row sums of the current view are never reported as discarded, so only their rates limit them. The lanes' redesign should report what it drops. None of this has run at 10,000 validators.
+Lane messages, requests for data, and votes and row sums of the current view are never reported as discarded, so only their rates limit them. So are unrequested batches and padded pings, at 32 MiB/s for one validator. A late response cannot be told from an unrequested batch once its height has ended, so counting those would suspend correct holders. The lanes' redesign should report what it drops, and a response should name its request. None of this has run at 10,000 validators.

@@ -102,7 +102,7 @@ pub(crate) async fn accept_peer(
     shared: &Arc<Shared>,
     mut socket: TcpStream,
     address: IpAddr,
-) -> Result<(), ConnectionError> {
+) -> Result<PeerId, ConnectionError> {
     apply_timeout(shared, async {
         let mut request = [0; REQUEST_BYTES];
         socket.read_exact(&mut request).await?;

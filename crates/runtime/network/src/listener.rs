@@ -1,23 +1,19 @@
 //! The task that accepts inbound connections.
 
 use std::{
-    collections::BTreeMap,
-    future::poll_fn,
-    net::{IpAddr, SocketAddr},
-    sync::Arc,
-    task::Poll,
-    time::Duration,
+    collections::BTreeMap, future::poll_fn, net::SocketAddr, sync::Arc, task::Poll, time::Duration,
 };
 
-use tokio::{net::TcpStream, task::JoinSet};
+use tokio::task::JoinSet;
 use tracing::{debug, warn};
 
 use crate::{
+    PeerId,
     descriptors::{check_inbound_descriptor, get_descriptor_limit},
     error::ConnectionError,
     handshake::accept_peer,
     refusals::RefusalBudget,
-    shared::Shared,
+    shared::{Inbox, Shared},
 };
 
 /// A handshake is aborted once this many later ones are pending. Refusing the newest
@@ -53,9 +49,11 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
                         warn!(%error, "refusing a peer connection");
                         continue;
                     }
-                    let handshake = run_handshake(Arc::clone(&shared), socket, address);
+                    let shared = Arc::clone(&shared);
                     accepted_count += 1;
-                    let task = async move { (accepted_count, handshake.await) };
+                    let task = async move {
+                        (accepted_count, address, accept_peer(&shared, socket, address.ip()).await)
+                    };
                     abort_handles.insert(accepted_count, handshakes.spawn(task));
                 }
                 Err(error) => {
@@ -63,11 +61,9 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                 }
             },
-            Some(result) = handshakes.join_next() => if let Ok((index, refused_address)) = result {
+            Some(result) = handshakes.join_next() => if let Ok((index, address, result)) = result {
                 abort_handles.remove(&index);
-                if let Some(address) = refused_address {
-                    refusals.record_refusal(address, shared.start_time.elapsed());
-                }
+                record_handshake(&shared, &mut refusals, address, result);
             }
         }
         if abort_handles.len() > max_handshake_count
@@ -78,14 +74,21 @@ pub(crate) async fn accept_connections(shared: Arc<Shared>) {
     }
 }
 
-/// Returns the IP address of the initiator if its key is refused or its request is invalid.
-async fn run_handshake(
-    shared: Arc<Shared>,
-    socket: TcpStream,
+fn record_handshake(
+    shared: &Shared,
+    refusals: &mut RefusalBudget,
     address: SocketAddr,
-) -> Option<IpAddr> {
-    let error = accept_peer(&shared, socket, address.ip()).await.err()?;
-    debug!(%address, %error, "inbound handshake failed");
-    matches!(error, ConnectionError::RefusedKey(_) | ConnectionError::Noise(_))
-        .then_some(address.ip())
+    result: Result<PeerId, ConnectionError>,
+) {
+    match result {
+        Ok(peer) if peer < PeerId::FIRST_SEED => refusals.record_validator(address.ip(), peer),
+        Ok(_) => {}
+        Err(error) => {
+            debug!(%address, %error, "inbound handshake failed");
+            if matches!(error, ConnectionError::RefusedKey(_) | ConnectionError::Noise(_)) {
+                let is_banned = |peer| shared.read_link(peer, Inbox::is_banned).unwrap_or(false);
+                refusals.record_refusal(address.ip(), shared.start_time.elapsed(), is_banned);
+            }
+        }
+    }
 }

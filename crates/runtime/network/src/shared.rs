@@ -238,7 +238,7 @@ impl Shared {
         key: PeerKey,
         address: IpAddr,
         create_session: impl FnOnce(PeerId) -> Session,
-    ) -> Result<(), ConnectionError> {
+    ) -> Result<PeerId, ConnectionError> {
         let mut links = self.links.write();
         let peer = self.admit_key(&links, key, address);
         let peer = peer.ok_or(ConnectionError::RefusedKey(key))?;
@@ -247,7 +247,7 @@ impl Shared {
         if !links.contains_key(&peer) {
             self.address_book.write().guests.remove_guest(peer);
         }
-        result.ok_or(ConnectionError::RefusedKey(key))
+        result.map(|()| peer).ok_or(ConnectionError::RefusedKey(key))
     }
 
     /// Returns the ID of `key`. An unknown key becomes a guest if there is a slot.

@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use dervanta_overlay::BanCause;
+use dervanta_overlay::{BanCause, is_registered};
 use dervanta_types::{Height, ValidatorId, View};
 
 use super::Replica;
@@ -129,10 +129,18 @@ impl Replica {
     }
 
     pub(super) fn discard_message(&mut self, peer: ValidatorId, message: &Message) {
-        let is_relay = self.env.is_neighbour(peer) || self.env.sources.contains_peer(peer);
+        // A lagging node has an outdated grid, and a stalled one asks any validator for repairs.
+        let is_lagging = self.round.height > Height(1)
+            && self.round.get_parent_age(&self.env) >= self.env.timing.stall_timeout;
+        let may_be_relay =
+            self.is_relay(peer) || (is_registered(peer) && (is_lagging || self.is_stalled()));
         if peer != self.env.local_id {
-            self.deferred.record_discard(peer, message, is_relay);
+            self.deferred.record_discard(peer, message, may_be_relay);
         }
+    }
+
+    fn is_relay(&self, peer: ValidatorId) -> bool {
+        self.env.is_neighbour(peer) || self.env.sources.contains_peer(peer)
     }
 
     /// Defers a `message` of a later `height`. From a neighbour, it also replaces a status.
@@ -178,7 +186,7 @@ impl Replica {
             Message::HeaderRequest(block_id) => self.handle_header_request(peer, &block_id),
             Message::Header(header) => self.handle_header(peer, header),
             Message::BatchAnnouncement(_, reference) => {
-                if self.env.is_neighbour(peer) || self.env.sources.contains_peer(peer) {
+                if self.is_relay(peer) {
                     self.round.proposer_batches.handle_announcement(peer, reference);
                 }
             }
@@ -224,7 +232,7 @@ impl Replica {
             Verdict::Accepted if self.is_superseded(&artifact) => {}
             Verdict::Accepted => self.relay_artifact(peer, route, &artifact),
             // A repair answers a status with up to 128 certificates, which another may precede.
-            Verdict::Ignored if self.is_stalled() => {}
+            Verdict::Ignored if self.is_stalled() && self.is_relay(peer) => {}
             Verdict::Ignored => self.discard_message(peer, &Message::Artifact(route, artifact)),
             Verdict::Invalid(cause) => self.env.reject_artifact(peer, cause),
         }

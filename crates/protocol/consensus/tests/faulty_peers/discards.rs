@@ -54,6 +54,18 @@ fn counts_little_of_an_artifact_that_a_neighbour_repeats() {
 }
 
 #[test]
+fn counts_little_of_any_validators_artifact_in_a_stall() {
+    let beacon = Artifact::Beacon(Height(1), compute_beacon(Height(1)));
+    let message = Message::Artifact(Route::Leaf, beacon);
+    let peers = [list_row_peers(ValidatorId(0))[0], list_distant_peers(ValidatorId(0))[0]];
+    let mut host = Host::new(ValidatorId(0));
+    host.poll_messages(std::time::Duration::from_secs(60), |_| false);
+    peers.iter().for_each(|&peer| host.deliver_message(peer, message.clone()));
+    let discarded_bytes = host.replica.take_discarded_bytes();
+    assert_eq!(peers.map(|peer| discarded_bytes.get(&peer).copied()), [None, Some(2)]);
+}
+
+#[test]
 fn counts_the_statuses_beyond_those_that_it_answers() {
     let status = Message::Status(Status::default());
     let total_bytes = count_discarded_bytes(MEMBER, std::iter::repeat_n(status.clone(), 100));

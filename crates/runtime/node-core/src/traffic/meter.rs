@@ -40,7 +40,7 @@ pub struct TrafficMeter {
     received: KindBuckets,
     /// Each peer's own allowance of discarded bytes.
     allowances: BTreeMap<ValidatorId, TokenBucket>,
-    /// The peers beyond their allowance. Each gets an equal part of the shared budget.
+    /// The peers beyond their allowance that are not suspended. Each gets an equal part of the shared budget.
     debts: BTreeMap<ValidatorId, Debt>,
     suspension_ends: BTreeMap<ValidatorId, Duration>,
     /// When each registered peer was last asked for a `Bulk` message.
@@ -152,7 +152,11 @@ impl TrafficMeter {
         if now + delay <= *debt.first_pause_time.get_or_insert(now) + MAX_PAUSE_DURATION {
             return Some(Throttle::Pause(delay));
         }
-        let duration = delay.clamp(MIN_SUSPENSION_DURATION, BAN_DURATION);
+        // Suspended peers return, so their number bounds the bytes of all reconnections.
+        let total_cost =
+            compute_cost(SHARED_DISCARD_BYTES, debtor_count + self.suspension_ends.len());
+        let duration = delay.max(total_cost).clamp(MIN_SUSPENSION_DURATION, BAN_DURATION);
+        self.debts.remove(&peer);
         self.suspension_ends.insert(peer, now + duration);
         Some(Throttle::Suspend(duration))
     }

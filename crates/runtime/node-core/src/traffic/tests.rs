@@ -161,6 +161,20 @@ fn bounds_the_bytes_of_3000_flooders_and_never_throttles_a_correct_peer() {
 }
 
 #[test]
+fn tolerates_a_small_excess_while_3000_flooders_are_suspended() {
+    let mut meter = create_meter();
+    for flooder in (100..3100).map(ValidatorId) {
+        assert!(matches!(
+            meter.charge_discard(flooder, 64 << 10, SECOND),
+            Some(Throttle::Suspend(_))
+        ));
+    }
+    let throttles =
+        [32 << 10, 1400].map(|size_bytes| meter.charge_discard(PEER, size_bytes, SECOND));
+    assert_eq!(throttles, [None, None]);
+}
+
+#[test]
 fn pauses_a_small_excess_and_suspends_a_large_one_once() {
     let mut meter = create_meter();
     let throttles = [32 << 10, 16 << 10, 8 << 10, 16 << 10, 16 << 10]
