@@ -12,12 +12,22 @@ const STALL_DURATION: Duration = Duration::from_secs(60);
 
 #[test]
 fn node_with_a_stalled_disk_relays_and_follows_the_votes_but_sends_none() -> TestResult {
-    let (mut simulation, height) = start_network(&SimulationConfig::new(0, 10))?;
+    let (simulation, height) = start_network(&SimulationConfig::new(0, 10))?;
     // In a grid of one row, only a share collector relays a notarization.
     let membership = simulation.get_membership();
     let collectors = membership.select_group_roles(simulation.get_state(), height).collectors;
-    let mut ranking = membership.get_ranking(height, View(0)).into_iter().skip(1);
-    let index = ranking.find(|&id| collectors.is_primary(id)).unwrap().to_index();
+    let ranking = membership.get_ranking(height, View(0)).into_iter().skip(1);
+    let ids = ranking.filter(|&id| collectors.is_primary(id));
+    let results: Vec<bool> = ids.map(|id| stall_disk(id.to_index())).collect::<TestResult<_>>()?;
+    // A collector sends nothing if the prepare certificate arrives before it has combined the shares.
+    assert!(results.contains(&true), "{results:?}");
+    Ok(())
+}
+
+/// Stalls the disk of node `index`, checks that it follows the votes and sends none, and returns
+/// whether it has relayed a notarization.
+fn stall_disk(index: usize) -> TestResult<bool> {
+    let (mut simulation, height) = start_network(&SimulationConfig::new(0, 10))?;
     let sent_kinds = observe_messages(&mut simulation, move |envelope| {
         (envelope.sender == index).then(|| envelope.payload.get_kind())
     });
@@ -28,12 +38,12 @@ fn node_with_a_stalled_disk_relays_and_follows_the_votes_but_sends_none() -> Tes
     assert_eq!(replica.get_safety_state().get_signed_height(), height);
     assert!(replica.get_status().has_commit_certificate);
     assert_eq!(replica.get_height(), height);
-    assert!(sent_kinds.borrow().contains("notarization"), "{sent_kinds:?}");
+    let has_relayed = sent_kinds.borrow().contains("notarization");
     for kind in ["vote", "row_aggregate", "certificate"] {
         assert!(!sent_kinds.borrow().contains(kind), "{sent_kinds:?}");
     }
     simulation.run_until_recovered(TIMEOUT)?;
-    Ok(())
+    Ok(has_relayed)
 }
 
 #[test]
