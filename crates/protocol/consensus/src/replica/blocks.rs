@@ -197,8 +197,9 @@ impl Replica {
             return;
         }
         // A fraud proof must not hold back a block that has a certificate.
-        let needs_waiver =
-            self.round.context.shards.count_shards() > 1 && self.is_block_certified(block_id);
+        let may_have_proof =
+            self.round.context.shards.count_shards() > 1 || self.lanes.may_reject_segments();
+        let needs_waiver = may_have_proof && self.is_block_certified(block_id);
         let (env, round) = (&mut self.env, &mut self.round);
         let Some(pending) = round.blocks.get_mut(block_id) else {
             let retry = round.header_retries.entry(*block_id).or_default();

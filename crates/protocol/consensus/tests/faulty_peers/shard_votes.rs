@@ -199,6 +199,25 @@ fn block_with_a_prepare_certificate_needs_no_verification_and_has_no_fraud_proof
     assert_eq!(outcome.votes, [VoteKind::Prepare(block_id)]);
 }
 
+/// The proof can be of another branch, whose holders would otherwise never vote again.
+#[test]
+fn one_shard_waives_the_verification_of_a_certified_block_only_while_a_proof_holds() {
+    for fraud_sequence in [None, Some(1)] {
+        let mut voter =
+            Voter { host: Host::new(find_plain_voter()), batches: create_batches(0, 3, 100) };
+        voter.host.poll_after(ROUND_INTERVAL);
+        voter.deliver_fraud(fraud_sequence);
+        let block_id = voter.deliver_proposal(0, 3).compute_id();
+        let certificate = create_certificate(VoteKind::Prepare(block_id));
+        let notarization = create_notarization(block_id).signature;
+        voter.host.deliver_artifact(Artifact::NotarizedCertificate(certificate, notarization));
+        let requests = poll_host(&mut voter.host, Duration::ZERO).lane_requests;
+        let is_waived =
+            requests.iter().any(|held| matches!(held, LaneRequest::WaiveVerification(_)));
+        assert_eq!(is_waived, fraud_sequence.is_some());
+    }
+}
+
 #[test]
 fn notarized_forgery_ends_its_view_at_once_and_is_not_carried() {
     let mut voter = Voter::start(MEMBER_ID, get_slices(MEMBER_ID));
