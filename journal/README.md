@@ -4,6 +4,9 @@ Each entry records one decision as it was made, with its options, numbers and fa
 
 ## Protocol version 6
 
+- [where-the-time-goes-at-version-5](where-the-time-goes-at-version-5.md): The release at 10,000 validators, and what limits it.
+- [message-floods](message-floods.md): Bans, rates and a budget of discarded bytes, after a flood halted 10,000 validators.
+- [verification-shards](verification-shards.md): Dividing the accounts' signatures among eight shards, with its gain at 960 validators.
 - [version-6-activation](version-6-activation.md): A coordinated restart, its fixtures, and two live upgrades.
 
 ## Protocol version 4
@@ -95,7 +98,6 @@ Each entry records one decision as it was made, with its options, numbers and fa
 - [critical-path](critical-path.md): Shortening the time from a proposal to a receipt.
 - [share-collectors](share-collectors.md): Sending shares to collectors instead of flooding them.
 - [share-floods](share-floods.md): The traffic that flooded shares caused.
-- [message-floods](message-floods.md): Bans, rates and a budget of discarded bytes, after a flood halted 10,000 validators.
 - [node-clock](node-clock.md): How a node treats steps of the system clock.
 
 ## Network and transactions in transit
