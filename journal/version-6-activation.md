@@ -19,7 +19,7 @@ The first commit gave version 6 an empty migration, like that of version 5, whic
 
 Version 6 therefore starts like version 4. Its first block also samples nothing, which suits a height at which a prepared old block competes with a fresh one.
 
-This has a cost. `first_weighted_height` equals `version_height`, so the lanes treat terms from before the upgrade like those of version 3: relays do not check their batches' weights, and their producers set no backlog flag. A restarted producer gets a new term, so a correct one is not affected for long. Removing that field would end the exception.
+That first had a cost. The lanes checked the weights only of terms that began at or above `version_height`, so the upgrade exempted the running ones. They now check every batch after a block of version 4 or later.
 
 ## Fixtures
 
