@@ -127,7 +127,7 @@ MUTATIONS = {
     ),
     "storage-scrub": (
         "runtime/node-core/src/sync/scrub.rs",
-        "self.position = Position::Snapshot(Height(0), 0);",
+        "self.position = Position::PassStart;",
         "",
     ),
     "unreadable-snapshot": (
