@@ -156,6 +156,8 @@ pub(super) struct Attempts {
     unexplained_count: usize,
     /// The time of the first, and its lane if one was live.
     first_attempt: Option<(Duration, Option<TermId>)>,
+    /// Whether no lane was live at the last one.
+    pub has_lacked_lane: bool,
 }
 
 impl Attempts {
@@ -294,6 +296,7 @@ impl Attempts {
             targets.extend(producers.cycle().skip(self.attempt_count % PROPOSER_COUNT).take(count));
         }
         self.first_attempt.get_or_insert((env.get_time(), terms.first().map(|term| term.id)));
+        self.has_lacked_lane = terms.is_empty();
         self.attempt_count += usize::from(!targets.is_empty());
         self.unexplained_count += usize::from(!targets.is_empty());
         self.attempt_offsets.push(self.tried_terms.len());

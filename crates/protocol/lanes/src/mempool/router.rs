@@ -70,7 +70,7 @@ pub(super) struct Router {
     /// Until when it is recent that every lane missed an entry. Zero once a scheduled lane takes one.
     failure_end_time: Duration,
     is_retry_turn: bool,
-    /// Whether an entry has had its first attempt since a lane was last live.
+    /// Whether an entry has had an attempt since a lane was last live.
     awaits_live_lane: bool,
     next_send_time: Duration,
     /// Empty while the node sends at over a quarter of the rate of a lane.
@@ -294,7 +294,7 @@ impl Router {
                     &held.entry,
                     may_widen,
                 );
-                self.awaits_live_lane |= held.attempts.has_started_without_lane();
+                self.awaits_live_lane |= held.attempts.has_lacked_lane;
                 let attempt_bytes =
                     weight * routes.iter().map(|route| route.path_count).sum::<usize>();
                 if is_retry {
@@ -350,7 +350,8 @@ impl Router {
     }
 
     /// Queues the entries whose first attempt found no lane as new ones. No lane has failed them,
-    /// and the retry budget is smaller than the backlog of an outage.
+    /// and the retry budget is smaller than the backlog of an outage. A retry that found no lane
+    /// is due again at once, within that budget.
     fn requeue_entries_without_lane(&mut self) {
         self.awaits_live_lane = false;
         let mut entries = Vec::from_iter(
@@ -363,6 +364,11 @@ impl Router {
                 self.timers.remove(&(deadline, held.arrival_index, id));
             }
             queue_entry(&mut self.new_ids, id, &held.entry);
+        }
+        let has_lacked_lane =
+            |(.., id): &(_, _, TransactionId)| self.entries[id].attempts.has_lacked_lane;
+        for (.., id) in Vec::from_iter(self.timers.extract_if(.., has_lacked_lane)) {
+            self.queue_retry(id).attempts.has_lacked_lane = false;
         }
     }
 

@@ -81,10 +81,17 @@ fn receipts_arrive_within_7_s_on_short_rounds_while_30_percent_split_views() -> 
     let round_interval = Duration::from_millis(500);
     let study = LatencyStudy { round_interval, padding_bytes: 200, ..create_latency_study(20, 20) };
     for split in ["split-view", "split-ranks", "split-prepares", "late-body"] {
-        let settings = format!("{split},late-shares,censor,withhold").parse()?;
-        let report = study.measure_latency(&Minority::Adversary(settings))?;
-        assert!(report.late_block_count > 0, "{split} has split no view: {report:?}");
-        assert!(report.receipt_time.p99 < Duration::from_secs(7), "{split}: {report:?}");
+        let minority = Minority::Adversary(format!("{split},late-shares,censor,withhold").parse()?);
+        let mut late_block_count = 0;
+        for seed in 0..2 {
+            let report = LatencyStudy { seed, ..study }.measure_latency(&minority)?;
+            assert!(
+                report.receipt_time.p99 < Duration::from_secs(7),
+                "{split}, {seed}: {report:?}"
+            );
+            late_block_count += report.late_block_count;
+        }
+        assert!(late_block_count > 0, "{split} has split no view");
     }
     Ok(())
 }
