@@ -6,6 +6,7 @@ Each entry records one decision as it was made, with its options, numbers and fa
 
 - [where-the-time-goes-at-version-5](where-the-time-goes-at-version-5.md): The release at 10,000 validators, and what limits it.
 - [message-floods](message-floods.md): Bans, rates and a budget of discarded bytes, after a flood halted 10,000 validators.
+- [retry-without-a-lane](retry-without-a-lane.md): Why a transaction expired under paused producers, and a liar split no view.
 - [verification-shards](verification-shards.md): Dividing the accounts' signatures among eight shards, with its gain at 960 validators.
 - [version-6-activation](version-6-activation.md): A coordinated restart, its fixtures, and two live upgrades.
 

@@ -21,7 +21,9 @@ On 8 cores, a release build took 8 minutes and `.ci/run` about 50. The aims were
 | Audit scenario | Not measured | 1:21 | 35:32 |
 | Total | | 36:53 | |
 
-The run after was made in two parts on one checkout, the build with the lints and then the rest. Four tests failed in it. Three expected the output of earlier commits, and `691a7f05`, `7797baf6` and `7e094b70` correct them. The fourth, `node_with_a_stalled_disk_relays_and_follows_the_votes_but_sends_none`, runs in virtual time, and also failed at normal priority.
+The run after was made in two parts on one checkout, the build with the lints and then the rest. Four tests failed in it. Three expected the output of earlier commits, and `691a7f05`, `7797baf6` and `7e094b70` correct them. The fourth, `node_with_a_stalled_disk_relays_and_follows_the_votes_but_sends_none`, runs in virtual time, and also failed at normal priority; it [depended on a race](verification-shards.md#failures-and-wrong-guesses).
+
+A run in one piece at `33af072d`, with the shards' and floods' tests and with the tools installed, took 33:19. The build took 6:30, the web tests 15:12 and the other Rust tests 10:10.
 
 | Option | Its own effect | Taken |
 | --- | --- | --- |

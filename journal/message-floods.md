@@ -20,7 +20,7 @@ The observer's stall had a related cause. With `D` = 1 ms it sent 1,400 statuses
 
 ## Measurements
 
-All are from one machine of 8 cores that was busy with builds, and the new code has the test profile.
+These are from one machine of 8 cores that was busy with builds, and the new code has the test profile.
 
 Four validators with 1 s rounds, of which one lies. These are the bytes that a correct node receives in a second:
 
@@ -39,7 +39,32 @@ Ten validators on two emulated hosts with 1 s rounds, of which three run `share-
 | **0.8 Mbit/s, 4 tx/s (in CI)** | **1, 2, 2**, with 18 to 19% of the packets dropped | **9, 6, 8**, with at most 0.3% |
 | 1 Mbit/s, 10 tx/s | 0, 0 | 1, 4 |
 
-In the last row the load alone overflows the link, and the chain stays slow after the liars are cut off. Three liars make only about a dozen TCP flows, so a correct flow keeps its fair part. A complete halt at this size therefore needs a link that is nearly full already, and CI checks the dropped packets too. `plans/share-flood.toml` has the case of 960 validators.
+In the last row the load alone overflows the link, and the chain stays slow after the liars are cut off. Three liars make only about a dozen TCP flows, so a correct flow keeps its fair part. A complete halt at this size therefore needs a link that is nearly full already, and CI checks the dropped packets too.
+
+### 960 validators
+
+The question was whether limited links reproduce the halt at this size, and whether the defences ever hit a correct node. The hosts were those of the [shards' runs](verification-shards.md#measurements), with 5 s rounds and four groups. The new build was `2d5b29b6` before a rebase, with eight shards and without the fixes of the review below. Each cell is one run of `plans/share-flood.toml` at 1,000 tx/s.
+
+| A host's link | Build | p99 with `withhold`, s | With the flood too | A host's segments a second in the flood | Retransmitted |
+| --- | --- | --- | --- | --- | --- |
+| 250 Mbit/s | `9a6365ba` | 6.67 | 7.72 | 54,600 | 564 |
+| | New | 6.44 | 6.45 | 20,500 | 14 |
+| 80 Mbit/s | `9a6365ba` | 6.62 | 9.97 | 39,600 | 882 |
+| | New | 6.68 | 6.66 | 20,500 | 73 |
+
+**The flood now costs nothing measurable, but the release did not halt at this size.** The cause of the halt at 10,000 therefore remains inferred. Without the flood a host has 18,000 to 20,000 segments a second.
+
+`plans/epochs-and-liars.toml` ran once with the new build, at 3,000 tx/s on the reference state and without a limit on links. It had no violation, and its final check finished.
+
+| Phase | p50 / p99, s | Target of the p99 at 10,000 | Purchases before a close that counted | Expired or unknown |
+| --- | --- | --- | --- | --- |
+| Four epochs, with a snapshot | 3.9 to 4.1 / **6.45 to 6.75** | 6.4 | All | 0 |
+| Racing proposals | 5.27 / 9.25 | 10 | 99.95% | 57 of 180,000 |
+| Floods | 5.28 / 8.65 | 12 | 99.78% | 120 of 180,000 |
+
+A first attempt stopped at the snapshot, since each host's disk of 8 GiB was full. The plan needs about 22 GiB for 41 nodes.
+
+No correct node was banned or suspended in that plan or in the flood at 80 Mbit/s, among 43,000 such events. Nor was one in a ramp to 12,000 tx/s with 500 ms rounds. That ramp cost 33.7 ms for a height and 13.4 µs for a transaction, within the range of the build without the defences. Its p99 was 2.20 s at 3,000 tx/s and 3.04 s at 6,000, also within that range, and 8.65 s at 9,000, against 4.4 to 5.0. One run cannot tell whether the defences caused that.
 
 ## Failures and wrong guesses
 
@@ -48,8 +73,8 @@ In the last row the load alone overflows the link, and the chain stays slow afte
 - **The first fix still halted** at 1 Mbit/s and 10 tx/s. On a full link each flooder is slow, so it took over 20 s to use its allowance. A share beyond a member's 32 blocks now counts 8 KiB, and most liars are cut off within 5 s.
 - **With 2 s rounds, the old release did not halt** on links of 1 to 3 Mbit/s.
 - **The limit on pending handshakes counted finished ones.** 4,096 refused dials aborted any slower handshake.
-- **A review found three ways to hurt correct peers.** Twelve redialling liars kept their host's address closed 95% of the time, and 4,096 simultaneous bad handshakes closed one for 120 s. Suspended liars counted as debtors, so with 3,000 of them a correct peer's first excess share was a suspension. A lagging node counted its true neighbours' artifacts in full, since its grid was outdated. All three were found by reading, and are fixed.
-- **The liars that flood every kind prove less than they seem to.** They are cut off for the kinds that count as discarded. One that sends only batches is not.
+- **A review found three ways to hurt correct peers.** Twelve redialling liars kept their host's address closed 95% of the time, and 4,096 simultaneous bad handshakes closed one for 120 s. Suspended liars counted as debtors, so with 3,000 of them a correct peer's first excess share was a suspension. A lagging node counted its true neighbours' artifacts in full, since its grid was outdated. A mock peer reproduced the first: it excluded a valid key for 55 s. All three are fixed, with unit tests.
+- **The liars that flood every kind prove less than they seem to.** They are cut off for the kinds that count as discarded. A mock peer that sent only padded pings or invented stripes got 23 to 24 MB/s through, and was never throttled.
 
 ## Open
 

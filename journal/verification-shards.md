@@ -27,7 +27,7 @@ The prototype skipped whole batches, and had no certificate rule. How much of it
 
 **A transaction costs a third less, and the highest goodput is 29% higher in the median. The eight signatures of a row sum add no measurable cost to a height.** The targets of 1.75 s at 3,000 tx/s and 3 s at 10,000 are still missed. At 9,000 the hosts' cores are the obstacle: a height lasts 1.1 to 1.4 s.
 
-The verification thread still needs about 3.5 µs for a transaction, against the prototype's 0.8. An eighth of the signatures explains about 1.1. The rest was not profiled. Every node decodes every entry, and in `801f7291` it also read each sender's key.
+The verification thread still needs about 3.5 µs for a transaction, against the prototype's 0.8. An eighth of the signatures explains about 1.1. The rest was not profiled. Not reading the keys of other shards' entries (`7b6bb282`) gained nothing in one further run: 7.3 ms. Every node still decodes every entry, and a slice may be too small for an efficient batch verification.
 
 In one further run, 30% had `invalid-lane-batch,skip-verification`, and the logs held 6,675 `fraud_proven` events:
 
@@ -38,6 +38,10 @@ In one further run, 30% had `invalid-lane-batch,skip-verification`, and the logs
 | 9,000 | 7.27 / 20.9 | 7,565 |
 
 So forgers cost about a tenth of the highest goodput, and leave it above that of the healthy release. They double the p99. Both bans of that run hit liars.
+
+Among 400 simulated validators in eight shards, all of 100 heights ended in view 0 with each of these liars. A height took 891 ms without liars, 964 ms with those forgers, 982 ms if they also gave their batches only to the proposer, and 915 ms with `omit-shard`.
+
+The simulator's test of forgeries fails with a forged final block under each of the mutations `no-shard-condition` and `no-record-of-slices`.
 
 ## Choices
 
